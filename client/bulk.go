@@ -117,7 +117,6 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, inde
 		refusedCount := 0
 		for responseIndex, index := range indexes {
 			response := responses[responseIndex]
-			c.attempts.reconcileOperation(response.Operation)
 			if results[index].mayBeStored() {
 				response.Error = markInDoubt(response.Error)
 			}

@@ -104,7 +104,7 @@ type Client struct {
 
 	trustsFailoverNodes bool
 	root                trustRoot
-	attempts            attemptTracker
+	ledgerSize          ledgerSizeTracker
 }
 
 // New returns a client. It does not connect.
@@ -112,7 +112,6 @@ func New(config Config) (*Client, error) {
 	client := &Client{
 		endpoints:           append([]Endpoint{config.Node}, config.FailoverNodes...),
 		httpClient:          config.HTTPClient,
-		attempts:            attemptTracker{deadlines: map[uint64]time.Time{}},
 		trustsFailoverNodes: config.TrustsFailoverNodes,
 		maxAttemptCount:     cmp.Or(config.MaxAttemptCount, defaultMaxAttemptCount),
 		requestTimeout:      cmp.Or(config.RequestTimeout, defaultRequestTimeout),
@@ -172,10 +171,6 @@ type request struct {
 
 	// endpoints, unless nil, continues the iteration of the call's earlier requests.
 	endpoints *endpointSelector
-
-	ignoresLaterExpiry   bool // See Options.
-	defersAcknowledgment bool // See Options.
-	replacesRejected     bool // See Options.
 }
 
 // verifier reduces the response of an untrusted node to what that node proves, or fails.
@@ -200,6 +195,7 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 			c.refreshTrustRoot(ctx)
 			var response T
 			if response, err = decode(body); !isTruncated(err) {
+				c.ledgerSize.recordResponse(&response)
 				return response, err
 			}
 		case err == nil:
@@ -208,6 +204,7 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 				cause = verify(ctx, endpoint, &response)
 			}
 			if cause == nil {
+				c.ledgerSize.recordResponse(&response)
 				return response, nil
 			}
 			err = newUnverifiedError(endpoint, cause)
@@ -281,7 +278,7 @@ func (c *Client) openResponse(ctx context.Context, endpoint Endpoint, request re
 	return c.sendRequest(ctx, endpoint, request)
 }
 
-func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
+func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
 	method, address := cmp.Or(request.method, http.MethodGet), strings.TrimRight(endpoint.URL, "/")+request.path
 	if request.body != nil {
 		method = http.MethodPost
@@ -296,15 +293,6 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request req
 	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
-	}
-	if request.defersAcknowledgment {
-		httpRequest.Header.Set(DeferAcknowledgmentHeader, "true")
-	}
-	if request.replacesRejected {
-		httpRequest.Header.Set(ReplacesRejectedHeader, "true")
-	}
-	if request.ignoresLaterExpiry {
-		httpRequest.Header.Set(IgnoreLaterExpiryHeader, "true")
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil || response.StatusCode/100 == 2 {

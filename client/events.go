@@ -195,6 +195,7 @@ func (s *eventStream) deliverEvent(event Event) bool {
 	} else if event.Event != EventExpiry {
 		delete(s.tentative, key)
 	}
+	s.client.ledgerSize.recordOperation(&event.Operation)
 	return s.yield(event, nil)
 }
 

@@ -20,7 +20,7 @@ type TransferRequest struct {
 	Payment       *PaymentDetails `json:"payment,omitzero" doc:"Party data, sent as the encrypted memo. It excludes memo."`
 	ExpiresAt     time.Time       `json:"expires_at,omitzero" doc:"The last ledger time at which it can execute. Default: ledger time plus the default lifetime."`
 	SettleBy      time.Time       `json:"settle_by,omitzero" doc:"The last ledger time at which the creditor can be credited, also if the transfer is reserved. It is public, and limits expires_at."`
-	RetryOf       *uint64         `json:"retry_of,omitzero" nullable:"false" doc:"Makes one new attempt under the ID: the position of its rejection with AM04, or the marker_position of its expiry."`
+	RetryOf       *uint64         `json:"retry_of,omitzero" nullable:"false" doc:"Only for repeating a retry that release 0.3.0 or earlier accepted. A new retry has the retry_id as its id."`
 	Label         string          `json:"label,omitzero" doc:"Up to 64 bytes of UTF-8 that every member can read."`
 
 	DuplicateCheck *DuplicateCheck `json:"duplicate_check,omitzero" doc:"Refuses the transfer if it equals a recent payment of another origin."`
@@ -109,8 +109,7 @@ const (
 	StatusExpired Status = "expired"
 )
 
-// IsTerminal reports whether the status of this attempt can no longer change. After an expiry or a lack of
-// funds, the debtor can send a new attempt with the ID, which look-ups then return.
+// IsTerminal reports whether the status of the ID can no longer change. A retry has another ID: see Operation.RetryID.
 func (s Status) IsTerminal() bool {
 	return s == StatusFinal || s == StatusRejected || s == StatusExpired
 }
@@ -136,6 +135,7 @@ type Operation struct {
 	Time             time.Time       `json:"time,omitzero" doc:"The ledger time of execution."`
 	Reason           string          `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04: why the operation was rejected, or else the reason that it states."`
 	ReasonDetail     string          `json:"reason_detail,omitzero"`
+	RetryID          string          `json:"retry_id,omitzero" format:"uuid" doc:"The id under which to send a rejected or expired operation again. Every node states the same one, from protocol version 4 on."`
 	MarkerPosition   *uint64         `json:"marker_position,omitzero" nullable:"false" doc:"The entry that records this attempt's expiry."`
 	Details
 	DecisionDeadline time.Time `json:"decision_deadline,omitzero" doc:"The ledger time until which a reserved transfer is not released. A stall postpones it, up to settle_by."`

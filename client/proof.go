@@ -182,19 +182,17 @@ func (c *Client) fetchProvenEntry(ctx context.Context, endpoint Endpoint, debtor
 		return provenEntry{}, fmt.Errorf("fetch the receipt of %s/%s: %w", debtor, id, err)
 	}
 	proven, err := c.verifyReceipt(ctx, encoded, debtor, id)
-	proven.isMemoUnreadable = err == nil && !options.OmitMemos && len(proven.entry.Operation.Memo) > 0 && proven.Memo == ""
+	proven.isMemoUnreadable = err == nil && !options.OmitMemos && proven.HasMemo && proven.Memo == ""
 	return proven, err
 }
 
-// checkSelection requires the entry that options select. No receipt proves that an entry is its ID's last, so only
-// Position selects one that an attempt can follow.
+// checkSelection requires the entry that options select. Before protocol version 4, no receipt proves that a lack of funds
+// is its ID's outcome, so only Position selects one.
 func (p provenEntry) checkSelection(options Options) error {
 	switch {
 	case options.Position != nil && p.Position != *options.Position:
 		return fmt.Errorf("the receipt is for position %d, expected %d", p.Position, *options.Position)
-	case options.RetryOf != nil && p.Position <= *options.RetryOf:
-		return fmt.Errorf("the receipt is for position %d, expected an attempt after position %d", p.Position, *options.RetryOf)
-	case options.Position == nil && p.entry.IsRetriable():
+	case options.Position == nil && p.entry.IsRetriable() && !p.IsVersion4Entry():
 		return fmt.Errorf("the receipt is for the lack of funds at position %d, which a paid attempt may have followed; Options.Position selects it", p.Position)
 	}
 	return nil
@@ -211,6 +209,9 @@ func (p provenEntry) describeOperation() Operation {
 	operation.Reason, operation.ReasonDetail, operation.Details = p.Reason, p.ReasonDetail, Details(p.Details)
 	if p.entry.Outcome.IsRejection() {
 		operation.Reason, operation.ReasonDetail = p.entry.Outcome.GetReason()
+	}
+	if p.IsVersion4Entry() {
+		operation.RetryID = receiptbuilder.DescribeRetryID(p.Status, p.entry.Operation.ID)
 	}
 	if p.CounterCurrency != "" {
 		operation.CounterLeg = &CounterLeg{DebitAccount: p.CounterDebitAccount, CreditAccount: p.CounterCreditAccount, Amount: p.CounterAmount, Currency: p.CounterCurrency}

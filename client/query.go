@@ -24,7 +24,7 @@ func (c *Client) GetTransfer(ctx context.Context, debtor, id string, options Opt
 }
 
 func (c *Client) lookUpOperation(ctx context.Context, endpoints *endpointSelector, debtor, id string, options Options) (Operation, error) {
-	request := c.newLookupRequest(formatTransferPath(debtor, id), options)
+	request := c.newOperationRequest(formatTransferPath(debtor, id), true, options)
 	request.endpoints = endpoints
 	return c.fetchOperation(ctx, request, options, func(ctx context.Context, endpoint Endpoint, operation *Operation) error {
 		return c.verifyLookup(ctx, endpoint, operation, debtor, id, options)
@@ -50,16 +50,8 @@ func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Opti
 	})
 }
 
-func (c *Client) newLookupRequest(path string, options Options) request {
-	request := c.newOperationRequest(path, true, options)
-	if options.RetryOf != nil {
-		request.query.Set("retry_of", strconv.FormatUint(*options.RetryOf, 10))
-	}
-	return request
-}
-
 func (c *Client) newReceiptRequest(debtor, id string, options Options) request {
-	request := c.newLookupRequest(formatTransferPath(debtor, id)+"/receipt", Options{OmitMemos: options.OmitMemos, RetryOf: options.RetryOf})
+	request := c.newOperationRequest(formatTransferPath(debtor, id)+"/receipt", true, Options{OmitMemos: options.OmitMemos})
 	if options.Position != nil {
 		request.query.Set("position", strconv.FormatUint(*options.Position, 10))
 	}

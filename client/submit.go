@@ -33,32 +33,12 @@ type Options struct {
 	SkipDecisions bool
 	// OmitMemos leaves memos out of the response.
 	OmitMemos bool
-	// Position selects the entry of a receipt if its ID has several. The default is the latest.
+	// Position selects the entry of a receipt if its ID was retried before protocol version 4. The default is its outcome.
 	Position *uint64
-	// RetryOf makes GetTransfer and GetReceipt follow the attempt with that Operation.RetryOf. A node that has not
-	// seen it responds with CodeNotFound, not with the earlier rejection or expiry.
-	RetryOf *uint64
 	// NotSentBefore is the caller's assurance to SubmitBatch that no ID of the batch was sent before this time.
 	// Another member's node that lacks older IDs refuses a batch without it, since the ledger could pay one again.
 	NotSentBefore time.Time
-	// IgnoresLaterExpiry makes ExpiresAt apply only to an unused ID. It then extends no attempt and follows no expired one.
-	IgnoresLaterExpiry bool
-	// ReplacesRejected states that the request's transfers replace rejected ones that have other IDs. The member's other nodes
-	// then respond with 503 instead of CodeNotFound once it is acknowledged, so that nobody takes a rejection for the last outcome.
-	ReplacesRejected bool
-	// DefersAcknowledgment spares a retry the wait for an unreachable node of the member, which may then still report the earlier
-	// outcome. The caller gets the acknowledgment from a repeat without it.
-	DefersAcknowledgment bool
 }
-
-// DeferAcknowledgmentHeader with the value true is Options.DefersAcknowledgment. Release 0.2.0 ignores it.
-const DeferAcknowledgmentHeader = "Lindqvist-Defer-Acknowledgment"
-
-// ReplacesRejectedHeader with the value true is Options.ReplacesRejected. Release 0.2.0 ignores it.
-const ReplacesRejectedHeader = "Lindqvist-Replaces-Rejected"
-
-// IgnoreLaterExpiryHeader with the value true is Options.IgnoresLaterExpiry. It is no parameter, which release 0.2.0 would refuse.
-const IgnoreLaterExpiryHeader = "Lindqvist-Ignore-Later-Expiry"
 
 // isWaiting reports whether a call goes on after a response with status.
 func (o Options) isWaiting(status Status) bool {
@@ -66,8 +46,7 @@ func (o Options) isWaiting(status Status) bool {
 }
 
 func (c *Client) newOperationRequest(path string, allowFailover bool, options Options) request {
-	request := request{path: path, query: url.Values{}, allowFailover: allowFailover, ignoresLaterExpiry: options.IgnoresLaterExpiry}
-	request.replacesRejected, request.defersAcknowledgment = options.ReplacesRejected, options.DefersAcknowledgment
+	request := request{path: path, query: url.Values{}, allowFailover: allowFailover}
 	if options.Wait {
 		request.query.Set("wait", "final")
 		if options.SkipDecisions {
@@ -101,7 +80,6 @@ func (c *Client) fetchOperation(ctx context.Context, request request, options Op
 		sentAt := time.Now()
 		latest, err := fetchResponse(ctx, c, request, decodeJSON[Operation], verify)
 		if err == nil {
-			c.attempts.reconcileOperation(&latest)
 			if !latest.isBehind(&operation) {
 				operation = latest
 			}

@@ -8,22 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestFailoverNodeCannotPassOffAnEarlierAttempt(t *testing.T) {
-	f := newFailoverFixture(t)
-	transfer := newTransfer("")
-	transfer.Amount = "2000000"
-	rejection := must(f.Nodes[0].Client.SubmitTransfer(f.ctx, transfer, wait))
-	transfer.Amount, transfer.RetryOf = "1", rejection.Position
-	payment := must(f.Nodes[0].Client.SubmitTransfer(f.ctx, transfer, wait))
-	receipt := must(f.Nodes[0].Client.GetReceipt(f.ctx, "member-000", transfer.ID, client.Options{Position: rejection.Position}))
-	node := newFailoverClient(t, f.Ledger, map[string]http.HandlerFunc{"/v1/transfers/{debtor}/{id}/receipt": respondWithText("%s", receipt)})
-	for _, options := range []client.Options{{}, {RetryOf: rejection.Position}, {Position: payment.Position}} {
-		_, err := node.GetReceipt(f.ctx, "member-000", transfer.ID, options)
+	ledger, ctx := apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion3Fixture(4, 4, 4)), t.Context()
+	rejection := ledger.CommitOperations(protocoltest.NewTransfer(1, 0, 1, 1<<50, 0))[0]
+	retry := protocoltest.NewTransfer(1, 0, 1, 1, 0)
+	retry.SetPredecessor(rejection.ConvertToPredecessor())
+	payment, id := ledger.CommitOperations(retry)[0], retry.ID.String()
+	receipt := must(ledger.Nodes[0].Client.GetReceipt(ctx, "member-000", id, client.Options{Position: &rejection.Position}))
+	node := newFailoverClient(t, ledger, map[string]http.HandlerFunc{"/v1/transfers/{debtor}/{id}/receipt": respondWithText("%s", receipt)})
+	for _, options := range []client.Options{{}, {Position: &payment.Position}} {
+		_, err := node.GetReceipt(ctx, "member-000", id, options)
 		require.Error(t, err, "options %+v", options)
 	}
-	_, err := node.GetReceipt(f.ctx, "member-000", transfer.ID, client.Options{Position: rejection.Position})
+	_, err := node.GetReceipt(ctx, "member-000", id, client.Options{Position: &rejection.Position})
 	require.NoError(t, err)
 }
 

@@ -55,7 +55,7 @@ func (v *eventVerifier) verifyMessage(ctx context.Context, claimed *Event, previ
 // verifyEvent returns the proven form of claimed, which must be the member's next entry.
 func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event, error) {
 	id, position := claimed.ID, claimed.Position
-	if claimed.Event == EventExpiry {
+	if claimed.MarkerPosition != nil {
 		expiredID, _ := uuid.Parse(id) // An invalid ID has no receipt.
 		id, position = protocol.OperationKey{ID: expiredID}.ToggleExpiryMarker().ID.String(), claimed.MarkerPosition
 	}
@@ -71,6 +71,8 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 	counterparty := proven.Creditor
 	if operation.Kind == protocol.KindAcceptance {
 		counterparty = proven.OriginalDebtor
+	} else if operation.GetCounterparty() == operation.Member { // The creditor of a cancelled attempt has no event.
+		counterparty = proven.Debtor
 	}
 	member, isParty := map[string]protocol.MemberIndex{counterparty: operation.Creditor, proven.Debtor: operation.Member}[v.member]
 	if !isParty || !memberevent.InvolvesMember(operation, member) || proven.Position < v.cursor.Position {

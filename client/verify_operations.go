@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,20 +13,20 @@ import (
 // maxConcurrentReceiptCount bounds the receipts that the verification of one batch requests at once.
 const maxConcurrentReceiptCount = 16
 
-func (s Status) hasReceipt() bool {
-	return s == StatusReserved || s == StatusFinal || s == StatusRejected
+func (o *Operation) hasReceipt() bool {
+	return o.Status == StatusReserved || o.Status == StatusFinal || o.Status == StatusRejected || (o.Status == StatusExpired && o.Position != nil)
 }
 
 // verifyLookup replaces operation by what a receipt proves. Any status without a receipt becomes pending, and so
-// does an entry that may not be the requested attempt's.
+// does an entry that may not be its ID's outcome.
 func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation *Operation, debtor, id string, options Options) error {
-	hasReceipt := operation.Status.hasReceipt()
+	hasReceipt := operation.hasReceipt()
 	*operation = Operation{ID: id, Debtor: debtor, Status: StatusPending, OmitsUnprovenFields: true}
 	if !hasReceipt {
 		return nil
 	}
 	proven, err := c.fetchProvenEntry(ctx, endpoint, debtor, id, Options{OmitMemos: options.OmitMemos})
-	if err == nil && proven.checkSelection(Options{RetryOf: options.RetryOf}) == nil {
+	if err == nil && proven.checkSelection(Options{}) == nil {
 		if *operation = proven.describeOperation(); !options.OmitMemos {
 			c.addOriginalMemo(ctx, endpoint, operation, proven)
 		}
@@ -60,11 +59,8 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 	case result.Error != nil:
 		result.Error.removeUnprovenFields()
 		return nil //nolint:nilerr // A retryable refusal stays the item's result.
-	case !result.Status.hasReceipt():
+	case !result.hasReceipt():
 		*result.Operation = Operation{Type: signed.Kind.String(), ID: signed.ID.String(), Status: StatusPending, OmitsUnprovenFields: true}
-		if position := signed.GetPredecessor().GetPosition(); position != nil {
-			result.RetryOf, result.ExpiresAt = position, time.UnixMilli(signed.ExpiresAtMs).UTC()
-		}
 		return nil
 	}
 	proven, err := c.fetchProvenEntry(ctx, endpoint, result.Debtor, signed.ID.String(), Options{OmitMemos: omitMemos})
@@ -74,15 +70,20 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 	if signed.IsAfterEntry(proven.entry.Position) {
 		return fmt.Errorf("the entry of %s/%s at position %d precedes the signed attempt", proven.Debtor, proven.ID, proven.entry.Position)
 	}
-	signed.ExpiresAtMs = proven.entry.Operation.ExpiresAtMs // Attempts of one ID differ in their expiry and predecessor.
-	signed.SetPredecessor(proven.entry.Operation.GetPredecessor())
-	if !bytes.Equal(signed.AppendTo(nil), proven.Proof.Operation) {
+	if !hasSignedContent(proven.entry.Operation, signed) {
 		return fmt.Errorf("the entry of %s/%s at position %d differs from the signed operation", proven.Debtor, proven.ID, proven.Position)
 	}
 	if *result.Operation = proven.describeOperation(); !omitMemos {
 		c.addOriginalMemo(ctx, endpoint, result.Operation, proven)
 	}
 	return nil
+}
+
+// hasSignedContent reports whether executed, which has the key of signed, is an attempt of it or a cancellation.
+func hasSignedContent(executed *protocol.Operation, signed protocol.Operation) bool {
+	signed.ExpiresAtMs = executed.ExpiresAtMs // Attempts of one ID differ in their expiry and predecessor.
+	signed.SetPredecessor(executed.GetPredecessor())
+	return executed.Kind == protocol.KindCancellation || bytes.Equal(signed.AppendTo(nil), executed.AppendTo(nil))
 }
 
 // addOriginalMemo gives operation the memo of its transfer if proven is an applied decision. The memo is unreadable

@@ -16,7 +16,6 @@ func (c *Client) repeatWholeRequest(ctx context.Context, results []Result, optio
 				switch _, isUnresolved := slices.BinarySearch(unresolved, index); {
 				case isUnresolved || result.Error == nil:
 				case err == nil && responses[index].Operation != nil:
-					c.attempts.reconcileOperation(responses[index].Operation)
 					if results[index] = responses[index]; options.isWaiting(results[index].Status) {
 						acceptedIndexes = append(acceptedIndexes, index)
 					}

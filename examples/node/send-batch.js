@@ -1,11 +1,9 @@
 // Signs the transfers of a JSON file as one batch, submits it and waits until it is final.
-// Usage: LINDQVIST_API_URL=... LINDQVIST_API_TOKEN=... node send-batch.js [--retry-expired] PAYMENT_KEY_FILE TRANSFERS_FILE
-// A new signature has a later expiry, so it can be a new attempt at an expired transfer. The signed batch is therefore
-// stored beside TRANSFERS_FILE, and a second run sends the same bytes unless it has --retry-expired.
-import { createHash, createPrivateKey } from "node:crypto";
-import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+// Usage: LINDQVIST_API_URL=... LINDQVIST_API_TOKEN=... node send-batch.js PAYMENT_KEY_FILE TRANSFERS_FILE
+// A second run is safe: each ID has one outcome. To retry a rejected or expired transfer, replace its id by its retry_id.
+import { createPrivateKey } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";
-import { parseArgs } from "node:util";
 import { encryptMemo, getPublicKey, parseAmount, signBatch } from "./signing.js";
 
 /**
@@ -13,7 +11,7 @@ import { encryptMemo, getPublicKey, parseAmount, signBatch } from "./signing.js"
  * @typedef {{genesis_hash: string, protocol_version: number, members: Member[], currencies: {code: string, exponent: number}[],
  *   default_lifetime_ms: number, reference: {slot: number, block: string, time: string}}} Network
  * @typedef {{id: string, debit_account: string, creditor: string, credit_account: string, amount: string, currency: string, memo?: string}} Transfer
- * @typedef {{status?: string, marker_position?: number, retry_of?: number, error?: {retryable: boolean}}} Result
+ * @typedef {{status?: string, retry_id?: string, error?: {retryable: boolean}}} Result
  */
 
 const TRANSFER_KIND = 1;
@@ -45,7 +43,7 @@ function parseTransfers(text) {
 async function callAPI(path, body) {
   const headers = { Authorization: `Bearer ${process.env.LINDQVIST_API_TOKEN}`, "Content-Type": "application/json" };
   const response = await fetch(process.env.LINDQVIST_API_URL + path, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) });
-  if (response.ok || (response.status === 404 && path.startsWith("/v1/transfers/"))) return response.json();
+  if (response.ok) return response.json();
   if (body && response.headers.has("Retry-After")) return { results: [{ error: await response.json() }] };
   throw new Error(`${path}: HTTP ${response.status}: ${await response.text()}`);
 }
@@ -82,37 +80,20 @@ const isUnresolved = (result) => result.error?.retryable || result.status === "p
  * @param {string} keyPath
  * @param {Network} network
  * @param {Transfer[]} transfers
- * @param {boolean} retryExpired
  */
-async function signTransfers(keyPath, network, transfers, retryExpired) {
+function signTransfers(keyPath, network, transfers) {
   const paymentKey = createPrivateKey(readFileSync(keyPath));
   const debtor = network.members.find((member) => member.payment_key === getPublicKey(paymentKey).toString("hex"));
   if (!debtor) throw new Error(`${keyPath} is not the payment key of a member`);
   const operations = transfers.map((transfer) => buildOperation(network, debtor, transfer));
-  // An earlier attempt can come from another file or machine.
-  for (const operation of operations) {
-    const earlier = /** @type {Result} */ (await callAPI(`/v1/transfers/${debtor.name}/${encodeURIComponent(operation.id)}`));
-    if (earlier.status === "expired" && !retryExpired) throw new Error(`nothing was sent: transfer ${operation.id} is expired; pass --retry-expired to pay it`);
-    if (network.protocol_version >= 2) operation.retryOf = earlier.marker_position ?? earlier.retry_of;
-  }
   return signBatch(Buffer.from(network.genesis_hash, "hex"), network.reference, operations, paymentKey).batch;
 }
 
-const { values, positionals } = parseArgs({ options: { "retry-expired": { type: "boolean" } }, allowPositionals: true });
-if (positionals.length !== 2) throw new Error("usage: node send-batch.js [--retry-expired] PAYMENT_KEY_FILE TRANSFERS_FILE");
+const positionals = process.argv.slice(2);
+if (positionals.length !== 2) throw new Error("usage: node send-batch.js PAYMENT_KEY_FILE TRANSFERS_FILE");
 const [keyPath, transfersPath] = positionals;
-const retryExpired = values["retry-expired"] === true;
 const network = /** @type {Network} */ (await callAPI("/v1/network"));
-const transfersText = readFileSync(transfersPath, "utf8");
-const transfers = parseTransfers(transfersText);
-const contentHash = createHash("sha256").update(network.genesis_hash).update(transfersText).digest("hex");
-const batchPath = `${transfersPath}.${contentHash.slice(0, 16)}.batch`;
-if (retryExpired || !existsSync(batchPath)) {
-  // An interrupted write must not leave a partial batch, which every later run would send.
-  writeFileSync(`${batchPath}.tmp`, await signTransfers(keyPath, network, transfers, retryExpired), { flush: true });
-  renameSync(`${batchPath}.tmp`, batchPath);
-}
-const batch = readFileSync(batchPath);
+const batch = signTransfers(keyPath, network, parseTransfers(readFileSync(transfersPath, "utf8")));
 
 // Every attempt sends the same bytes.
 for (let attemptCount = 1; ; attemptCount++) {

@@ -16,12 +16,9 @@ import { createCipheriv, createHash, createPublicKey, diffieHellman, generateKey
  * @property {string} currency
  * @property {Buffer} [memo] A result of encryptMemo.
  * @property {Buffer} [payload] Only for an exchange.
- * @property {number} [retryOf] The position of the expiry marker or rejection that this attempt follows.
  */
 
 const MAX_MEMO_SIZE_BYTES = 2048;
-const EXTENSIONS_FLAG = 64;
-const PREDECESSOR_TAG = 3;
 const EPHEMERAL_FORMAT = 2;
 const COMMITMENT_PURPOSE = 2;
 const WRAPPING_PURPOSE = 3;
@@ -69,9 +66,8 @@ export function parseAmount(amount, exponent) {
 
 /** @param {Operation} operation */
 export function encodeOperation(operation) {
-  const extensions = operation.retryOf === undefined ? [] : [encodeInteger(PREDECESSOR_TAG), encodeBytes(encodeInteger(operation.retryOf))];
   return Buffer.concat([
-    encodeInteger(operation.kind + (extensions.length > 0 ? EXTENSIONS_FLAG : 0)),
+    encodeInteger(operation.kind),
     encodeInteger(operation.member),
     encodeID(operation.id),
     encodeInteger(operation.expiresAtMs),
@@ -82,7 +78,6 @@ export function encodeOperation(operation) {
     Buffer.from(operation.currency),
     encodeBytes(operation.memo ?? ""),
     ...(operation.payload ? [encodeBytes(operation.payload)] : []),
-    ...(extensions.length > 0 ? [encodeBytes(Buffer.concat(extensions))] : []),
   ]);
 }
 

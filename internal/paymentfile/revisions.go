@@ -155,7 +155,7 @@ func (p *Plan) submitRevision(ctx context.Context, chunkIndexes []int) error {
 	responses, err := p.node.SubmitTransfers(ctx, []client.TransferRequest{{
 		ID: p.file.nextRevisionID, DebitAccount: revisionAccount, Creditor: p.file.network.Member, CreditAccount: revisionAccount,
 		Amount: protocol.FormatAmount(1, currency.Exponent), Currency: currency.Code, Label: fmt.Sprintf(revisionLabelFormat, len(indexes), hasRetries, digest),
-	}}, client.Options{Wait: true, OmitMemos: true, IgnoresLaterExpiry: true})
+	}}, client.Options{Wait: true, OmitMemos: true})
 	switch {
 	case err != nil:
 	case responses[0].Error != nil && responses[0].Error.Code == client.CodeIDConflict:

@@ -225,9 +225,7 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 		return err
 	}
 	// A node that learns of an expiry only after the plan must not take the request for a retry.
-	options.OmitMemos, options.IgnoresLaterExpiry = true, !p.file.options.RetriesRejected
-	options.ReplacesRejected = slices.ContainsFunc(indexes, p.replacesRejected)
-	options.DefersAcknowledgment = !p.isConfirming && p.file.getKind() == protocol.KindTransfer && slices.ContainsFunc(indexes, p.isRetry)
+	options.OmitMemos = true
 	responses, err := p.submitRequests(ctx, indexes, options)
 	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options), p.resolveRefusedRetries(ctx, indexes, responses))
 	for responseIndex, response := range responses {

@@ -1,6 +1,9 @@
 package protocol
 
-import "crypto/sha256"
+import (
+	"cmp"
+	"crypto/sha256"
+)
 
 // retryIDMask has the 74 bits that are random in a UUIDv7.
 var retryIDMask = OperationID{6: 0x0f, 0xff, 0x3f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
@@ -29,3 +32,6 @@ func IsInRetryChain(firstID, id OperationID) bool {
 	}
 	return firstID == id
 }
+
+// GetAttempt returns the operation that reports describe in place of o: the attempt that a cancellation holds, or else o.
+func (o *Operation) GetAttempt() *Operation { return cmp.Or(o.DecodeCancelledAttempt(), o) }

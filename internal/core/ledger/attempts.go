@@ -6,9 +6,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// From protocol version 2 on, the entries of an ID and its expiry markers form a chain: each names the previous
+// In protocol versions 2 and 3, the entries of an ID and its expiry markers form a chain: each names the previous
 // one, and only a marker or a retriable rejection can have a successor. So a marker cancels every attempt that was
-// signed without knowledge of it. See journal/attempt-chain.md.
+// signed without knowledge of it. See journal/attempt-chain.md. From version 4 on, nothing follows an entry or a marker.
 
 // IDHistory is what the duplicate window holds about one ID.
 type IDHistory struct {
@@ -27,7 +27,7 @@ func (h IDHistory) IsAdmitted(predecessor protocol.Predecessor) bool {
 	return latest == protocol.NoPredecessor || latest == predecessor
 }
 
-// IsRetriable reports whether e is a transfer that was rejected for lack of funds.
+// IsRetriable reports whether e is a transfer that was rejected for lack of funds. Before protocol version 4, an attempt can follow it.
 func (e Entry) IsRetriable() bool {
 	return e.Outcome == protocol.OutcomeInsufficientFunds && e.Operation.Kind == protocol.KindTransfer
 }
@@ -67,6 +67,9 @@ func (e *execution) isDuplicate(operation *protocol.Operation, consumption *load
 	if !e.layer.Configuration.IsVersion2() {
 		return sameKeyEntry != protocol.NoPredecessor, nil
 	}
+	if e.layer.Configuration.IsVersion4() {
+		return e.isIDUsed(operation, sameKeyEntry)
+	}
 	key, isMarker := operation.GetKey(), operation.Kind == protocol.KindExpiryMarker
 	if isMarker && e.wouldReplaceEntry(consumption) {
 		return true, nil
@@ -95,6 +98,28 @@ func (e *execution) isDuplicate(operation *protocol.Operation, consumption *load
 		history.IsRetriable = e.layer.Records.IsRetriable(*position)
 	}
 	return !history.IsAdmitted(operation.GetPredecessor()), nil
+}
+
+// isIDUsed is isDuplicate from protocol version 4 on. sameKeyEntry is the entry under the key of operation within the window.
+func (e *execution) isIDUsed(operation *protocol.Operation, sameKeyEntry protocol.Predecessor) (bool, error) {
+	key := operation.GetKey()
+	switch {
+	case sameKeyEntry != protocol.NoPredecessor && (operation.Kind == protocol.KindExpiryMarker || !e.ignoresMarkerKeys || !e.isVersion3Marker(sameKeyEntry)):
+		return true, nil
+	case e.checksReservedIDs && e.layer.Records.IsReserved(key):
+		return true, nil
+	case operation.Kind == protocol.KindTokenRevocation: // The revoked token must not be able to block it with a marker.
+		return false, nil
+	case operation.GetPredecessor() != protocol.NoPredecessor: // The entry that it names may have left the window.
+		return true, nil
+	case operation.Kind != protocol.KindExpiryMarker && !e.mayHaveMarker(key.Member):
+		return false, nil
+	}
+	toggled, err := e.branch.loadConsumption(key.ToggleExpiryMarker())
+	toggledEntry := e.selectWithinWindow(&toggled)
+	// Only protocol version 3 recorded which entries are markers.
+	isMarkerPair := toggled.Slot < e.firstVersion3Slot || e.isVersion3Marker(toggledEntry) != (operation.Kind == protocol.KindExpiryMarker)
+	return toggledEntry != protocol.NoPredecessor && isMarkerPair, err
 }
 
 // allMembersKey stands in tableMarkerSlots for the markers of protocol version 1, which recorded none.
@@ -136,7 +161,7 @@ func (e *execution) recordAttempt(entry Entry) {
 		if e.layer.Configuration.IsVersion3() {
 			e.markerBits = e.setNextBit(e.markerBits)
 		}
-	case entry.IsRetriable():
+	case entry.IsRetriable() && !e.layer.Configuration.IsVersion4():
 		e.retriableBits = e.setNextBit(e.retriableBits)
 	}
 }

@@ -27,6 +27,10 @@ type IDResolution struct {
 	Collision Entry
 	// IsMarkerKeyUsed is set if any Collision, also an earlier one, is under the key of the ID's markers.
 	IsMarkerKeyUsed bool
+	// IsPermanent is set if the activation of protocol version 4 was final before the search, so that no attempt can follow Entry or Marker.
+	IsPermanent bool
+	// HasVersion4Entry is set if Entry is a lack of funds of that version, which no missing history can have superseded.
+	HasVersion4Entry bool
 
 	// Missing wraps ErrPruned, and is set if and only if the result is IDUnknown. Entry and Marker may then be outdated.
 	Missing error
@@ -54,7 +58,19 @@ func (r *IDResolution) GetResult() IDResult {
 
 // IsConsumed reports whether Entry is the outcome of the ID, which no attempt can follow.
 func (r *IDResolution) IsConsumed() bool {
-	return r.Missing == nil && r.Entry.Operation != nil && !r.Entry.IsRetriable()
+	return r.Missing == nil && r.Entry.Operation != nil && (r.HasVersion4Entry || !r.Entry.IsRetriable())
+}
+
+// GetDecidingEntry returns whichever of Entry and Marker is the outcome of the ID. It is absent if the ID has none, or the node lacks it.
+func (r *IDResolution) GetDecidingEntry() Entry {
+	deciding := r.Entry
+	if !r.IsConsumed() && r.Marker.Operation != nil {
+		deciding = selectLaterEntry(deciding, r.Marker)
+	}
+	if max(r.MissingEntry, r.MissingMarker) > deciding.ConvertToPredecessor() {
+		return Entry{}
+	}
+	return deciding
 }
 
 // IsApplied reports whether Entry was applied or reserved, so that no later entry can change r.

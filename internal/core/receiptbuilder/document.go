@@ -104,7 +104,7 @@ type Evidence struct {
 func Build(network *protocol.Network, evidence Evidence) ([]byte, error) {
 	var memoKey []byte
 	if evidence.Keyring != nil {
-		if key, err := evidence.Keyring.DiscloseKey(evidence.Entry.Operation); err == nil {
+		if key, err := evidence.Keyring.DiscloseKey(evidence.Entry.Operation.GetAttempt()); err == nil {
 			memoKey = key[:]
 		}
 	}
@@ -155,7 +155,7 @@ func buildDocument(network *protocol.Network, evidence Evidence, certified *chai
 		document.DecisionTime = network.GetSlotTime(evidence.Decision.LeafSlot)
 	}
 	if len(memoKey) > 0 {
-		if err := document.discloseMemo(entry.Operation, memoKey); err != nil {
+		if err := document.discloseMemo(entry.Operation.GetAttempt(), memoKey); err != nil {
 			return nil, err
 		}
 	}
@@ -210,7 +210,7 @@ func (d *Document) IsMemoDecryptable() bool {
 
 // describeEntry may use any configuration from the entry's own on: names and exponents never change.
 func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) Entry {
-	operation := entry.Operation
+	operation := entry.Operation.GetAttempt()
 	described := Entry{
 		Type: operation.Kind.String(), ID: operation.ID.String(), Status: "final", Position: entry.Position,
 		Debtor: configuration.GetMemberName(operation.Member), Currency: operation.Currency.String(),
@@ -222,6 +222,9 @@ func describeEntry(configuration *protocol.Configuration, entry ledger.Entry) En
 		described.Status = "reserved"
 	} else if entry.Outcome != protocol.OutcomeApplied {
 		described.Status = "rejected"
+		if entry.Outcome == protocol.OutcomeExpiredEntry {
+			described.Status = "expired"
+		}
 		reason := format1Reasons[entry.Outcome]
 		described.Reason, described.ReasonDetail = reason.code, reason.detail
 	}

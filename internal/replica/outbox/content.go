@@ -10,7 +10,7 @@ import (
 // compareContent returns an ErrConflict unless two operations with one key have the same content:
 // the client's fields other than the expiry, with the memo as plaintext.
 func (m *Machine) compareContent(submitted, stored *protocol.Operation) error {
-	if submitted.Hash == stored.Hash {
+	if submitted.Hash == stored.Hash || !hasContent(submitted) || !hasContent(stored) {
 		return nil
 	}
 	field := findDifferentField(submitted, stored)
@@ -28,6 +28,11 @@ func (m *Machine) compareContent(submitted, stored *protocol.Operation) error {
 		return fmt.Errorf("id %s: %w: %s differs", submitted.ID, ErrConflict, field)
 	}
 	return nil
+}
+
+// hasContent is false for an operation that ends its ID whatever content that has.
+func hasContent(operation *protocol.Operation) bool {
+	return operation.Kind != protocol.KindCancellation && operation.Kind != protocol.KindExpiryMarker
 }
 
 // findDifferentField names a field other than the expiry and memo that differs, or returns "".
@@ -68,6 +73,9 @@ func GetPayloadContent(operation *protocol.Operation) []byte {
 func (m *Machine) matchState(submitted *protocol.Operation, stored Result) Result {
 	if err := m.compareContent(submitted, stored.Operation); err != nil {
 		return Result{Err: err}
+	}
+	if !stored.Status.IsTerminal() {
+		stored.submitted = submitted
 	}
 	return stored
 }

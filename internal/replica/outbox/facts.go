@@ -2,10 +2,8 @@ package outbox
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -32,57 +30,23 @@ func (m *Machine) hasHistoryGap() bool {
 	return !m.config.AcceptsUnverifiableIDs && m.config.Store.CheckIDCoverage(m.config.Self) != nil
 }
 
-// isRetriable reports whether the ledger admits an attempt that names rejection.
-func (m *Machine) isRetriable(rejection ledger.Entry) bool {
-	if !rejection.IsRetriable() || !m.final.Configuration.IsVersion2() {
-		return false
-	}
-	head := m.config.Store.GetHead()
-	return head.Records.IsRetriable(rejection.Position) || rejection.Slot < head.GetWindowStart(m.config.Network.Timing)
-}
-
 // collectFacts returns the facts about the ID of operation, whose known state is stored.
 func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entries *idEntries, hasHistoryGap bool) (facts idFacts) {
-	if !entries.IsApplied() {
-		facts.rejection = max(entries.Entry.ConvertToPredecessor(), entries.MissingEntry)
-	}
-	if m.final.Configuration.IsVersion2() {
-		facts.latest = max(facts.rejection, entries.getLastMarker())
-	}
-	facts.hasCollision, facts.isAnnounced = m.hasCollision(entries), m.isAnnounced(operation.GetKey(), facts.latest)
-	switch {
-	case stored.Operation == nil:
-	case stored.Status.HasPosition() && m.isRetriable(entries.Entry):
-		facts.phase, facts.isCurrent = phaseRetriable, m.isCurrent(operation.Member)
-	case stored.Status.HasPosition():
-		facts.phase = phaseConsumed
-		if stored.Status == StatusReserved {
-			facts.reservation = protocol.NewPredecessor(stored.Position)
-		}
-	default:
-		facts.phase, facts.expiresAtMs, facts.isCurrent = phasePending, stored.Operation.ExpiresAtMs, m.isCurrent(operation.Member)
-		facts.isLatestNamed = stored.Operation.GetPredecessor() == facts.latest
-		if stored.Status == StatusExpired {
-			facts.phase = phaseExpired
-		}
-	}
+	facts.hasCollision, facts.isCurrent = m.hasCollision(entries), stored.Operation != nil && m.isCurrent(operation.Member)
 	// These kinds pay nothing, and must work without the payment key and the history.
 	if !needsMarker(operation.Kind) {
-		// Otherwise a payment under the toggled ID could block a revocation. The ledger takes it for a marker.
-		if collision := entries.Collision; collision.Operation != nil && collision.Operation.GetKey() != entries.Key && m.final.Configuration.IsVersion2() {
-			facts.hasCollision, facts.latest = false, max(facts.latest, collision.ConvertToPredecessor())
-		}
+		facts.hasCollision = facts.hasCollision && entries.Collision.Operation.GetKey() == entries.Key
 		return facts
 	}
 	isOwn := operation.Member == m.config.Self
 	facts.hasHistoryGap = isOwn && hasHistoryGap && m.canExecuteTwice(operation, entries)
 	// The node has stored its member's expiries only after their markers, if it has a key to sign those.
 	canSignMarker := m.config.PaymentSigner != nil || m.final.Configuration.IsVersion2()
-	needsNoMarker := isOwn && (!canSignMarker || facts.phase == phaseExpired)
+	needsNoMarker := isOwn && (!canSignMarker || stored.Status == StatusExpired)
 	facts.requiresMarker = !needsNoMarker && !m.isRemoved(operation.Member)
 	// A colliding entry takes the place of the marker, which would be a duplicate or would replace that entry.
 	facts.hasMarker = entries.getLastMarker() > cmp.Or(stored.Operation, operation).GetPredecessor() ||
-		facts.hasCollision || (entries.Collision.Operation != nil && facts.phase == phaseExpired)
+		facts.hasCollision || (entries.Collision.Operation != nil && stored.Status == StatusExpired)
 	return facts
 }
 
@@ -127,86 +91,68 @@ func (m *Machine) hasCollision(entries *idEntries) bool {
 	return collision.Operation.Kind != protocol.KindExpiryMarker || collision.Slot >= m.config.Store.GetHead().GetWindowStart(m.config.Network.Timing)
 }
 
-// checkPredecessor returns the reason, if any, why the node cannot judge a request that names predecessor.
-func (m *Machine) checkPredecessor(predecessor protocol.Predecessor) error {
-	position := predecessor.GetPosition()
-	if position == nil {
-		return nil
-	}
-	if ledgerSize := m.config.Store.GetHead().Checkpoint.LedgerSize; *position >= ledgerSize {
-		return fmt.Errorf("%w: retry_of %d is beyond this node's ledger size %d", errPredecessorAhead, *position, ledgerSize)
-	}
-	return nil
-}
-
-// classifyRequest reports whether operation is an attempt. If so, the result has the record that it extends, if
-// any, and operation names the entry that it must follow. Otherwise the result is the response.
-func (m *Machine) classifyRequest(operation *protocol.Operation, explicitExpiryMs int64, isSigned bool) (_ Result, isAttempt bool) {
-	key, request, hasHistoryGap := operation.GetKey(), idRequest{explicitExpiryMs, operation.GetPredecessor(), isSigned}, m.hasHistoryGap()
+// classifyRequest reports whether the node must store operation. If so, the result has the record that operation cancels, if any.
+// Otherwise the result is the response. isSigned is set if the node cannot change operation.
+func (m *Machine) classifyRequest(operation *protocol.Operation, isSigned bool) (_ Result, isAttempt bool) {
+	key, hasHistoryGap := operation.GetKey(), m.hasHistoryGap()
 	if operation.Kind == protocol.KindExpiryMarker {
 		return Result{Err: fmt.Errorf("%w: id %s has the type %s, which only a node writes", ErrInvalidOperation, operation.ID, operation.Kind)}, false
 	}
-	if err := m.checkPredecessor(request.predecessor); err != nil {
-		return Result{Err: err}, false
-	}
 	chain := m.tentativeChain.Load()
 	stored, entries, err := m.findAttempt(key)
-	if err != nil {
-		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, false
-	}
-	facts := m.collectFacts(operation, stored.State, &entries, hasHistoryGap)
-	// An attempt that has passed can only add its marker.
-	if toggled := m.records[key.ToggleExpiryMarker()]; toggled != nil && needsMarker(operation.Kind) {
-		facts.hasCollision = facts.hasCollision || !m.isPassed(toggled.operation) || !m.final.IgnoresMarkerKeys(m.config.Network.Timing)
-	}
-	// The announced attempt may be tentative already, and is then the response.
-	facts.isAnnounced = facts.isAnnounced && m.addTentativeState(chain, key, stored).Status != StatusTentative
-	if pending := stored.record; pending != nil {
-		facts.awaitsMarker, facts.isDiscarded = m.final.Configuration.IsVersion2() && m.awaitsMarker(pending), m.isDiscarded(pending.operation, &entries)
-		facts.isEnding = pending.isEnding
-		if pending.isWithheld {
-			facts.expiresAtMs = 0 // Any explicit expiry asks for the attempt again.
-		}
-	}
-	isAttempt, err = facts.decideRequest(request)
-	if m.needsMissingHistory(operation, stored, &entries, facts.latest, isAttempt) {
-		return Result{Err: m.describeMissingHistory(&entries)}, false
-	}
-	if isAttempt && request.predecessor != facts.latest && !isSigned {
-		operation.SetPredecessor(facts.latest)
-		operation.Hash = sha256.Sum256(operation.AppendTo(nil))
-		if sizeErr := operation.CheckExtensionsSize(); sizeErr != nil {
-			err = fmt.Errorf("%w: with the position of its expiry marker, %w; a new attempt needs another ID", ErrInvalidOperation, sizeErr)
-		}
-	}
 	switch {
 	case err != nil:
-		return Result{Err: fmt.Errorf("id %s: %w", operation.ID, err)}, false
-	case isAttempt && stored.record == nil:
-		switch ended := m.records[key]; {
-		case ended == nil || !m.isCurrent(key.Member):
-		case entries.Missing != nil:
-			m.endRecord(ended, Result{Err: m.describeMissingHistory(&entries)})
-		default:
-			m.resolveRecord(ended, stored.State) // The store is ahead of the commits.
+		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, false
+	case operation.Kind == protocol.KindCancellation && !entries.IsPermanent:
+		err = ErrAwaitsVersion4
+	case operation.GetPredecessor() != protocol.NoPredecessor || (stored.Operation != nil && !replacesAttempt(operation, stored)):
+		if !entries.IsConsumed() {
+			stored = m.addTentativeState(chain, key, stored)
 		}
-		return Result{}, true
-	case stored.record != nil:
-		stored.record.explicitExpiryMs = max(stored.record.explicitExpiryMs, explicitExpiryMs)
-		stored.record.isRepeatedWhileBehind = stored.record.isRepeatedWhileBehind || !facts.isCurrent
+		return m.respondToRepeat(operation, stored, &entries, hasHistoryGap), false
+	case stored.record == nil && m.needsMissingHistory(operation, &entries):
+		return Result{Err: m.describeMissingHistory(&entries)}, false
+	default:
+		if facts := m.collectFacts(operation, State{}, &entries, hasHistoryGap); facts.hasHistoryGap {
+			err = ErrHistoryGap
+		} else if facts.hasCollision || m.collidesWithRecord(operation) {
+			err = ErrIDCollision
+		}
 	}
-	if facts.phase != phaseConsumed {
-		stored = m.addTentativeState(chain, key, stored)
+	if err != nil {
+		return Result{Err: fmt.Errorf("id %s: %w", operation.ID, err)}, false
 	}
-	if err := m.checkCanResolve(stored); err != nil {
-		return Result{Err: err}, false
+	if !isSigned && !needsMarker(operation.Kind) && !entries.IsPermanent {
+		nameToggledEntry(operation, &entries)
 	}
-	result := m.matchState(operation, stored)
-	return result, isAttempt && result.Err == nil
+	return Result{record: stored.record}, true
 }
 
-// checkUnpaidReport returns the reason, if any, not to report an expiry or a rejection, which an attempt may have followed.
-func (m *Machine) checkUnpaidReport(unpaid State, entries *idEntries, hasHistoryGap bool) error {
-	_, err := m.collectFacts(unpaid.Operation, unpaid, entries, hasHistoryGap).decideRequest(idRequest{})
-	return err
+// replacesAttempt reports whether operation is stored although its ID has the state stored.
+func replacesAttempt(operation *protocol.Operation, stored Result) bool {
+	if pending := stored.record; pending != nil {
+		return operation.Kind == protocol.KindCancellation && pending.operation.Kind != protocol.KindCancellation && !pending.isEnding
+	}
+	// A revocation has a fixed ID, and takes effect at other nodes only with an entry.
+	return operation.Kind == protocol.KindTokenRevocation && !stored.HasPosition()
+}
+
+// collidesWithRecord is hasCollision for the pending attempts. One that has passed can only add its marker.
+func (m *Machine) collidesWithRecord(operation *protocol.Operation) bool {
+	toggled := m.records[operation.GetKey().ToggleExpiryMarker()]
+	return toggled != nil && needsMarker(operation.Kind) && (!m.isPassed(toggled.operation) || !m.final.IgnoresMarkerKeys(m.config.Network.Timing))
+}
+
+// respondToRepeat returns the response to operation, which the node does not store. stored may be empty.
+func (m *Machine) respondToRepeat(operation *protocol.Operation, stored Result, entries *idEntries, hasHistoryGap bool) Result {
+	if m.checkKnown(stored, entries) != nil {
+		return Result{Err: m.describeMissingHistory(entries)}
+	}
+	if err := cmp.Or(m.checkReport(stored, entries, hasHistoryGap), checkRetryOf(operation, stored.State, entries)); err != nil {
+		return Result{Err: err}
+	}
+	if pending := stored.record; pending != nil && !entries.IsPermanent && m.mayMissRetry(operation.Member, m.final.Checkpoint.Slot) {
+		pending.isRepeatedWhileBehind = true
+	}
+	return m.matchState(operation, stored)
 }

@@ -47,27 +47,29 @@ func (e *idEntries) getLastMarker() protocol.Predecessor {
 	return max(e.Marker.ConvertToPredecessor(), e.MissingMarker)
 }
 
-// getState returns the state that the held entries alone give the ID, and the entry behind it. Both may be absent.
-func (e *idEntries) getState() (State, ledger.Entry) {
-	state, source := State{}, e.Entry
-	if e.Entry.Operation != nil {
-		state = NewFinalState(e.Entry)
+// DecideState returns the state that the final ledger gives an ID. Its Operation is nil if the node holds no outcome of that ID.
+// Every report of an ID's outcome comes from this function.
+func DecideState(resolution *ledger.IDResolution) State {
+	deciding := resolution.GetDecidingEntry()
+	if deciding.Operation == nil {
+		return State{}
 	}
-	if !e.IsConsumed() && e.Marker.ConvertToPredecessor() > e.Entry.ConvertToPredecessor() {
-		if expired := NewEventState(e.Marker); expired.Status == StatusExpired {
-			state, source = expired, e.Marker
-		}
+	state := NewEventState(deciding)
+	if marker := state.Operation; marker.Kind == protocol.KindExpiryMarker { // It holds no attempt, as in protocol version 1.
+		unknown := &protocol.Operation{Kind: marker.Kind, Member: marker.Member, Creditor: marker.Member, ID: resolution.Key.ID, ExpiresAtMs: marker.ExpiresAtMs}
+		state = State{Operation: unknown, Status: StatusExpired, Slot: deciding.Slot, Marker: deciding.ConvertToPredecessor()}
 	}
-	if max(e.MissingEntry, e.MissingMarker) > source.ConvertToPredecessor() {
-		state = State{}
-	}
-	return state, source
+	state.IsPermanent = resolution.IsPermanent
+	return state
 }
 
-// hasEnded reports whether the ID has an entry, or a held marker of protocol version 2, that attempt does not name.
+// hasEnded reports whether the ID has an outcome that attempt cannot follow. Only release 0.3.0 and earlier stored attempts that name one.
 func (e *idEntries) hasEnded(attempt *protocol.Operation) bool {
-	_, source := e.getState()
-	return e.IsConsumed() || isEndedBy(attempt, source) || e.MissingEntry > attempt.GetPredecessor()
+	named := attempt.GetPredecessor()
+	if e.IsPermanent {
+		named = protocol.NoPredecessor
+	}
+	return e.IsConsumed() || max(e.Entry.ConvertToPredecessor(), e.Marker.ConvertToPredecessor(), e.MissingEntry) > named
 }
 
 // isEndedByMissingMarker reports whether attempt does not name a marker of which the node knows only the position.
@@ -102,18 +104,19 @@ func (m *Machine) findAttempt(key protocol.OperationKey) (Result, idEntries, err
 	if err != nil {
 		return Result{}, entries, err
 	}
-	state, source := entries.getState()
+	state := DecideState(&entries.IDResolution)
 	if entries.IsConsumed() {
 		return Result{State: state}, entries, nil
 	}
 	if record := m.records[key]; record != nil && !entries.hasEnded(record.operation) && !m.isEndedByMissingMarker(record.operation, &entries) {
-		return Result{State: State{Operation: record.operation}, record: record}, entries, nil
+		return Result{State: State{Operation: record.operation.GetAttempt()}, record: record}, entries, nil
 	}
-	if nested := entries.getNestedExpiry(); nested.Operation != nil && !entries.hasEnded(nested.Operation) && source.Position <= entries.Collision.Position {
+	if nested := entries.getNestedExpiry(); nested.Operation != nil && !entries.hasEnded(nested.Operation) && entries.GetDecidingEntry().Position <= entries.Collision.Position {
 		state = nested
 	}
 	expired, isFound, err := m.findExpiry(key)
-	if isFound && !entries.hasEnded(expired.Operation) && (state.Status != StatusExpired || !isLaterAttempt(state.Operation, expired.Operation)) {
+	lacksAttempt := state.Operation != nil && state.Operation.Kind == protocol.KindExpiryMarker
+	if isFound && (lacksAttempt || !entries.hasEnded(expired.Operation)) {
 		state = m.addMarker(expired, &entries)
 	}
 	return Result{State: state}, entries, err
@@ -128,7 +131,7 @@ func (m *Machine) findExpiry(key protocol.OperationKey) (State, bool, error) {
 
 // checkKnown returns entries.Missing unless result, the state of that ID, holds whatever the missing history contains.
 func (m *Machine) checkKnown(result Result, entries *idEntries) error {
-	isUnpositioned := result.Operation != nil && !result.Status.HasPosition()
+	isUnpositioned := result.Operation != nil && !result.HasPosition()
 	if result.Status == StatusTentative || (isUnpositioned && entries.CoversLifetime(m.config.Network, result.Operation)) ||
 		(result.record != nil && !m.isPassed(result.Operation)) {
 		return nil
@@ -136,16 +139,20 @@ func (m *Machine) checkKnown(result Result, entries *idEntries) error {
 	return entries.Missing
 }
 
-// addMarker returns an expiry that the node stored itself with the marker that a new attempt must name.
+// addMarker returns an expiry that the node stored itself with the marker that records it.
 func (m *Machine) addMarker(expired State, entries *idEntries) State {
 	if marker := entries.getLastMarker(); m.final.Configuration.IsVersion2() && marker > expired.Operation.GetPredecessor() {
-		expired.Marker = marker
+		expired.Marker, expired.IsPermanent = marker, entries.IsPermanent
 	}
 	return expired
 }
 
-// isLaterAttempt reports whether attempt replaces earlier, which has the same key.
+// isLaterAttempt reports whether attempt replaces earlier, which has the same key. Apart from cancellations, only the logs
+// of release 0.3.0 and earlier have such attempts.
 func isLaterAttempt(attempt, earlier *protocol.Operation) bool {
+	if attempt.Kind != earlier.Kind && (!hasContent(attempt) || !hasContent(earlier)) {
+		return attempt.Kind == protocol.KindCancellation
+	}
 	if predecessor := attempt.GetPredecessor(); predecessor != earlier.GetPredecessor() {
 		return predecessor > earlier.GetPredecessor()
 	}

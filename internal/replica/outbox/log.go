@@ -17,15 +17,11 @@ const (
 
 // Item is either an operation that the node signs, or a client's batch with the indexes of the
 // operations that were new attempts. The log has no item for a resolution: the store and the stored
-// expiries decide what is still pending after a restart. An expiry marker is no attempt: see version1_marker.go.
+// expiries decide what is still pending after a restart.
 type Item struct {
 	operation *protocol.Operation
 	batch     *protocol.Batch
 	indexes   []int
-	// replacesRejected is that of the record.
-	replacesRejected bool
-	// isRepeat is set if operation is only announced, because the log has it already.
-	isRepeat bool
 
 	// These fields are only for the router.
 	isHeld   bool                 // An orderedRequest releases operation later.
@@ -33,9 +29,6 @@ type Item struct {
 }
 
 func (i Item) appendTo(buffer []byte) []byte {
-	if i.isRepeat {
-		return buffer
-	}
 	if buffer = codec.AppendBool(buffer, i.batch != nil); i.batch == nil {
 		return i.operation.AppendTo(buffer)
 	}
@@ -130,11 +123,7 @@ func (m *Machine) appendItem(item Item) {
 func (m *Machine) RequestSync(results []Result, waitTimeout time.Duration) Signal {
 	var group *writeGroup
 	for index := range results {
-		pending := results[index].record
-		group = getLaterGroup(group, pending)
-		if pending != nil && !pending.announcementGroup.isDurable() && (group == nil || pending.announcementGroup.number > group.number) {
-			group = pending.announcementGroup
-		}
+		group = getLaterGroup(group, results[index].record)
 	}
 	if group.isDurable() {
 		return nil
@@ -189,7 +178,7 @@ func (m *Machine) GetFirstSegment() uint32 {
 
 // restoreRecords releases to the router every logged attempt that is not terminal.
 func (m *Machine) restoreRecords(scanLog LogScanner) error {
-	request, markedKeys := &orderedRequest{}, map[protocol.OperationKey]bool{}
+	request := &orderedRequest{}
 	err := scanLog(func(segment uint32, payload []byte) error {
 		items, err := decodeLogRecord(payload)
 		if err != nil {
@@ -197,37 +186,33 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 		}
 		m.lastSegment = segment
 		for _, item := range items {
-			m.restoreItem(item, request, markedKeys)
+			m.restoreItem(item, request)
 		}
 		return m.err
 	})
 	if err != nil {
 		return err
 	}
-	m.restoredRequest = request
-	err = m.sweepAndResume(true)
+	if err = m.sweepRecords(true); err == nil {
+		m.startRequest(request)
+	}
 	m.metrics.setBacklog(&m.backlog, &m.blocked)
 	return err
 }
 
-// restoreItem adds the keys of the attempts that follow a marker of protocol version 1 to markedKeys.
-func (m *Machine) restoreItem(item Item, request *orderedRequest, markedKeys map[protocol.OperationKey]bool) {
-	switch operation := item.operation; {
-	case item.batch != nil:
-	case operation.Kind == protocol.KindExpiryMarker:
-		markedKeys[operation.GetKey().ToggleExpiryMarker()] = true
-	default:
-		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), holder: request, followsMarker: markedKeys[operation.GetKey()]}
+func (m *Machine) restoreItem(item Item, request *orderedRequest) {
+	if operation := item.operation; item.batch == nil {
+		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), holder: request}
 		restored := m.restoreRecord(logged)
 		request.addRow(logged, restored)
-		if restored != nil && restored.operation == operation && restored.holder == nil { // It extends a client's batch.
+		if restored != nil && restored.operation == operation && restored.holder == nil { // It replaces a client's batch.
 			restored.holder = request
 			m.assignBacklog(restored)
 		}
 	}
 	for _, index := range item.indexes {
 		operation := &item.batch.Operations[index]
-		restored := m.restoreRecord(&record{operation: operation, batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes), followsMarker: markedKeys[operation.GetKey()]})
+		restored := m.restoreRecord(&record{operation: operation, batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})
 		if restored != nil {
 			m.effects.Items = append(m.effects.Items, item)
 		}
@@ -237,15 +222,13 @@ func (m *Machine) restoreItem(item Item, request *orderedRequest, markedKeys map
 // restoreRecord returns nil unless logged is still pending. It leaves a failure in m.err.
 func (m *Machine) restoreRecord(logged *record) *record {
 	operation := logged.operation
-	if operation.Kind == protocol.KindExpiryMarker { // Release 0.2.0 logged forwarded markers as attempts.
+	if operation.Kind == protocol.KindExpiryMarker { // Earlier releases logged markers, which are no attempts.
 		return nil
 	}
 	expired, isFound, err := m.findExpiry(operation.GetKey())
 	if err != nil || (isFound && !isLaterAttempt(operation, expired.Operation)) {
 		return nil
 	}
-	// Earlier releases logged no marker, but they stored an expiry only after it.
-	logged.followsMarker = logged.followsMarker || isFound
 	if !m.isLedgerAuthentic() {
 		return m.addRecord(logged)
 	}

@@ -130,10 +130,8 @@ type Machine struct {
 	peak             submission.PeakBucket
 	debits           debitSums
 	announced        announcements
-	retries          map[*record]bool // The records of the node's member that name a predecessor.
 	markerPacer      markerPacer
 	orderedRequests  []*orderedRequest
-	restoredRequest  *orderedRequest         // The rows of the log, until startRestoredRequest.
 	coveredRowCounts map[string]int          // The records with isCoveredRow, by debit account.
 	listedIn         *protocol.Configuration // The last one in which checkNodeIsListed found the node.
 	forwardedDigests map[protocol.Hash]bool  // Of the current sweep.
@@ -155,7 +153,7 @@ func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	m := &Machine{
 		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
 		records: map[protocol.OperationKey]*record{}, debits: debitSums{}, forwardedDigests: map[protocol.Hash]bool{},
-		segmentCounts: map[uint32]int{}, coveredRowCounts: map[string]int{}, retries: map[*record]bool{}, openGroup: newWriteGroup(0),
+		segmentCounts: map[uint32]int{}, coveredRowCounts: map[string]int{}, openGroup: newWriteGroup(0),
 		returnCountsByPosition: map[uint64]int32{},
 	}
 	return m, router, m.restoreRecords(scanLog)

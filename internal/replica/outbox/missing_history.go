@@ -17,25 +17,12 @@ func (m *Machine) canRecoverHistory(member protocol.MemberIndex) bool {
 	return member == m.config.Self && !m.config.AcceptsUnverifiableIDs
 }
 
-// needsMissingHistory reports whether the response to operation depends on entries that the node lacks. latest is
-// idFacts.latest, and isAttempt the result of decideRequest. The first use of an ID does not: see not_sent_before.
-func (m *Machine) needsMissingHistory(operation *protocol.Operation, stored Result, entries *idEntries, latest protocol.Predecessor, isAttempt bool) bool {
-	predecessor := operation.GetPredecessor()
-	switch {
-	case entries.Missing == nil:
-		return false
-	case stored.record != nil:
-		return !isAttempt && m.checkKnown(stored, entries) != nil
-	case entries.HasUnknownOutcome:
-		return true
-	case entries.MissingEntry != protocol.NoPredecessor && (!entries.IsMissingEntryRetriable || predecessor < entries.MissingEntry):
-		return true
-	case predecessor > latest:
-		return predecessor <= protocol.Predecessor(entries.FirstKnownPosition)
-	case stored.Operation != nil && (!isAttempt || operation.Member != m.config.Self):
-		return m.checkKnown(stored, entries) != nil
-	}
-	return m.isPassed(operation) && !entries.CoversLifetime(m.config.Network, operation)
+// needsMissingHistory reports whether the ID of operation, of which the node holds nothing, is known to depend on entries that
+// the node lacks. The first use of an ID does not: see not_sent_before.
+func (m *Machine) needsMissingHistory(operation *protocol.Operation, entries *idEntries) bool {
+	return entries.Missing != nil && (entries.HasUnknownOutcome || entries.MissingEntry != protocol.NoPredecessor ||
+		(entries.MissingMarker != protocol.NoPredecessor && needsMarker(operation.Kind)) ||
+		(m.isPassed(operation) && !entries.CoversLifetime(m.config.Network, operation)))
 }
 
 // describeMissingHistory returns the response to a request that needsMissingHistory. It is retryable if the history can

@@ -57,18 +57,18 @@ func (m *Machine) findUncoveredAccounts(operations []protocol.Operation) account
 }
 
 // authorizeRow is the Authorizer of s for its current row, unless the outcome of that depends on a postponed row.
-func (m *Machine) authorizeRow(s *Submission, extended *record) (submitter any, err error) {
-	if len(s.postponed.causes) > 0 && extended == nil {
+func (m *Machine) authorizeRow(s *Submission) error {
+	if len(s.postponed.causes) > 0 {
 		for _, account := range listOwnAccounts(&s.operations[s.admittedCount]) {
 			if cause := s.postponed.causes[account]; cause != nil {
 				m.postponeRow(s, cause)
-				return nil, fmt.Errorf("it must follow an earlier payment, with which it competes for the account %s: %w", account, cause)
+				return fmt.Errorf("it must follow an earlier payment, with which it competes for the account %s: %w", account, cause)
 			}
 		}
 	}
-	submitter, err = s.Authorize.authorizeAttempts(newAttempt(s.admittedCount, extended))
+	err := s.Authorize.authorizeAttempts(s.admittedCount)
 	if !s.isUnordered && errors.Is(err, ErrPostponedRow) {
 		m.postponeRow(s, err)
 	}
-	return submitter, err
+	return err
 }

@@ -14,7 +14,7 @@ func (m *Machine) CopyResolutions(results []Result, index int) (int, Signal) {
 		switch record := results[index].record; {
 		case record == nil:
 		case record.isResolved:
-			results[index] = record.resolution
+			results[index] = m.getResolution(&results[index])
 		default:
 			if record.resolved == nil {
 				record.resolved = make(Signal)
@@ -31,7 +31,7 @@ func (r *Result) IsUnresolved() bool { return r.record != nil }
 // CopyResolution updates result if its attempt has ended.
 func (m *Machine) CopyResolution(result *Result) {
 	if result.IsUnresolved() && result.record.isResolved {
-		*result = result.record.resolution
+		*result = m.getResolution(result)
 	}
 }
 
@@ -41,7 +41,7 @@ func (r *Result) IsTentativeElsewhere() bool { return r.record == nil && r.Statu
 // RefreshTentative updates result, which IsTentativeElsewhere, if its ID now has a terminal state.
 func (m *Machine) RefreshTentative(result *Result) {
 	if current, _, err := m.FindState(result.Operation.GetKey()); err == nil && current.Status.IsTerminal() {
-		*result = m.matchState(result.Operation, current)
+		*result = m.matchState(result.getSubmitted(), current)
 	}
 }
 
@@ -52,10 +52,10 @@ func (m *Machine) RefreshResults(results []Result) {
 		switch result := &results[index]; {
 		case result.record == nil:
 		case result.record.isResolved:
-			*result = result.record.resolution
+			*result = m.getResolution(result)
 		default:
 			if current, _, err := m.FindState(result.Operation.GetKey()); err == nil {
-				*result = m.matchState(result.Operation, current)
+				*result = m.matchState(result.getSubmitted(), current)
 			}
 		}
 	}
@@ -72,16 +72,25 @@ func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
 		return result, err == nil, err
 	}
 	result = m.addTentativeState(chain, key, result)
-	if err := cmp.Or(m.checkKnown(result, &entries), m.checkCanResolve(result)); err != nil {
+	if err := cmp.Or(m.checkKnown(result, &entries), m.checkReport(result, &entries, hasHistoryGap)); err != nil {
 		return Result{}, false, err
 	}
-	if result.Status == StatusExpired || result.Status == StatusRejected {
-		if err := m.checkUnpaidReport(result.State, &entries, hasHistoryGap); err != nil {
-			return Result{}, false, fmt.Errorf("id %s: %w", key.ID, err)
+	return result, result.Operation != nil, nil
+}
+
+// checkReport returns the reason, if any, not to report result as the state of the ID of entries. result may be empty.
+func (m *Machine) checkReport(result Result, entries *idEntries, hasHistoryGap bool) error {
+	err := cmp.Or(m.checkCanResolve(result), m.checkVersion3Report(result.State, entries))
+	if !entries.IsConsumed() && m.isRetriable(result.State) {
+		switch facts := m.collectFacts(result.Operation, result.State, entries, hasHistoryGap); {
+		case facts.hasHistoryGap:
+			err = ErrHistoryGap
+		case result.Status == StatusExpired && facts.requiresMarker && !facts.hasMarker:
+			err = cmp.Or(err, ErrUnconfirmedExpiry)
 		}
 	}
-	if result.Operation == nil && m.isAnnounced(key, entries.getLastMarker()) {
-		return Result{}, false, fmt.Errorf("id %s: %w", key.ID, ErrAnnounced)
+	if err != nil {
+		return fmt.Errorf("id %s: %w", entries.Key.ID, err)
 	}
-	return result, result.Operation != nil, nil
+	return nil
 }

@@ -21,21 +21,11 @@ type record struct {
 	firstSegment uint32          // No earlier segment of the log holds an attempt of the record.
 	batch        *protocol.Batch // Nil if the node signs the operation.
 
-	// announcementGroup is the group that announces the attempt for its latest repeat, or nil.
-	announcementGroup *writeGroup
-	// submitter is what the Authorizer returned for operation, or nil.
-	submitter any
 	// holder is the request that has not released the operation to the router yet, or nil.
 	holder *orderedRequest
 
 	// isCoveredRow is set if the operation left without waiting for the earlier rows of its request, since the balance covered them all.
 	isCoveredRow bool
-	// followsMarker is set if the node accepted the attempt although it knew a marker of protocol version 1, which the attempt cannot name.
-	followsMarker bool
-	// replacesRejected is SubmitOptions.ReplacesRejected. The log does not store it.
-	replacesRejected bool
-	// isWithheld is set if the attempt may be older than such a marker, so that the ID may have been reported as expired.
-	isWithheld bool
 
 	// markerDeadlineMs is the ledger time after which the marker is requested again, or 0.
 	markerDeadlineMs int64
@@ -45,12 +35,10 @@ type record struct {
 	handoffCount  int
 	// isCanceled is set once a marker may have ended the attempt before its expiry.
 	isCanceled bool
-	// isEnding is set while the outcome of the attempt is being stored. The attempt can then no longer be extended.
+	// isEnding is set while the outcome of the attempt is being stored. The attempt can then no longer be cancelled.
 	isEnding bool
 	// awaitsHistory is set while the attempt can no longer execute, and only a backfill can show how it ended.
 	awaitsHistory bool
-	// explicitExpiryMs is the latest expiry that a request for the attempt stated since the node started, or 0.
-	explicitExpiryMs int64
 
 	isResolved bool
 	resolution Result
@@ -70,15 +58,11 @@ func (r *record) getCheckTimeMs() int64 {
 	return max(r.operation.ExpiresAtMs, r.markerDeadlineMs)
 }
 
-// addRecord starts the attempt added, or extends the pending one to the later of the two expiries.
+// addRecord starts the attempt added, or replaces the pending one if isLaterAttempt.
 func (m *Machine) addRecord(added *record) *record {
 	key := added.operation.GetKey()
 	added.firstSegment = m.lastSegment
 	if existing := m.records[key]; existing != nil {
-		existing.replacesRejected = existing.replacesRejected || added.replacesRejected
-		if added.followsMarker {
-			existing.followsMarker, existing.isWithheld = true, false
-		}
 		if !isLaterAttempt(added.operation, existing.operation) {
 			return existing
 		}
@@ -87,8 +71,8 @@ func (m *Machine) addRecord(added *record) *record {
 			m.clearCoveredRow(existing)
 		}
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
-		existing.sizeBytes, existing.submitter = existing.sizeBytes+added.sizeBytes, added.submitter
-		added, existing.awaitsHistory, existing.isWithheld, existing.isEnding = existing, false, false, false
+		existing.sizeBytes += added.sizeBytes
+		added, existing.awaitsHistory, existing.isEnding = existing, false, false
 	} else if m.config.Observer != nil {
 		m.config.Observer.ObserveAttempt(m.config.GetTime(), added.operation, added.group == nil)
 	}
@@ -105,9 +89,6 @@ func (m *Machine) addRecord(added *record) *record {
 	}
 	if key.Member == m.config.Self {
 		m.debits.addDebit(added.operation)
-		if added.operation.GetPredecessor() != protocol.NoPredecessor || added.replacesRejected {
-			m.retries[added] = true
-		}
 	}
 	return added
 }
@@ -129,7 +110,6 @@ func (m *Machine) uncountRecord(counted *record) {
 	}
 	if operation.Member == m.config.Self {
 		m.debits.removeDebit(operation)
-		delete(m.retries, counted)
 	}
 }
 
@@ -161,27 +141,11 @@ func (m *Machine) getSigningKey() protocol.PublicKey {
 
 // resolveRecord ends an attempt with the terminal state of its key.
 func (m *Machine) resolveRecord(resolved *record, state State) {
-	explicitExpiryMs := resolved.explicitExpiryMs
-	if resolved.batch != nil {
-		explicitExpiryMs = max(explicitExpiryMs, resolved.operation.ExpiresAtMs)
-	}
 	if state.Status == StatusExpired {
 		m.metrics.expiredOperations.Inc()
 	}
-	// A repeat of that request is a new attempt, so it must not get the expiry of an earlier one.
-	if state.Status == StatusExpired && explicitExpiryMs > state.Operation.ExpiresAtMs {
-		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, ErrCanceled)})
-		return
-	}
-	// That repeat may have started after a later attempt was paid.
-	entry := ledger.Entry{Operation: state.Operation, Outcome: state.Outcome, Position: state.Position, Slot: state.Slot}
-	if resolved.isRepeatedWhileBehind && m.isRetriable(entry) && !m.isCurrent(state.Operation.Member) {
-		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, ErrNotCurrent)})
-		return
-	}
-	// The other node may have been ahead of this one.
-	if (state.Status == StatusExpired || entry.IsRetriable()) && m.isAnnounced(state.Operation.GetKey(), max(state.Marker, protocol.NewPredecessor(state.Position))) {
-		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, ErrAnnounced)})
+	if err := m.checkVersion3Resolution(resolved, state); err != nil {
+		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, err)})
 		return
 	}
 	m.endRecord(resolved, m.matchState(resolved.operation, Result{State: state}))
@@ -222,7 +186,7 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	if m.final = last.Summary; checksAll {
 		m.renewMarkerRequests()
 	}
-	if err := m.sweepAndResume(checksAll); err != nil {
+	if err := m.sweepRecords(checksAll); err != nil {
 		m.Stop(err)
 		return
 	}

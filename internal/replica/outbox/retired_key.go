@@ -48,7 +48,7 @@ func (m *Machine) adoptRetired(batches []*protocol.Batch) {
 			if attemptCount >= maxRetiredAttemptCount || !m.isPassed(operation) || m.records[operation.GetKey()] != nil {
 				continue
 			}
-			_, isAttempt := m.classifyRequest(operation, operation.ExpiresAtMs, true)
+			_, isAttempt := m.classifyRequest(operation, true)
 			if isAttempt {
 				indexes, attemptCount = append(indexes, index), attemptCount+1
 			}

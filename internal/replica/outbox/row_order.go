@@ -56,7 +56,7 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 	}
 	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool {
 		// The node does not send such a row, so the later rows do not wait for it.
-		isSkipped := !row.isResolved && (row.awaitsHistory || row.isWithheld)
+		isSkipped := !row.isResolved && row.awaitsHistory
 		if isSkipped && row.holder == request {
 			releaseRow(row)
 		}
@@ -83,7 +83,7 @@ func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []It
 	isBlocked, heldCount := false, 0
 	for _, row := range request.rows {
 		isHeld := row.holder == request
-		// An extension of a held row has its own write.
+		// The cancellation of a held row has its own write.
 		isReady := isHeld && row.group.isDurable()
 		isDependent := contended.isUsedBy(row.operation)
 		switch {
@@ -140,9 +140,6 @@ func (m *Machine) clearCoveredRow(row *record) {
 
 // overtakesCoveredRows reports whether operation, which is among m.debits, could take the funds of a covered row in transit.
 func (m *Machine) overtakesCoveredRows(operation *protocol.Operation) bool {
-	if m.exceedsSurplus(operation) {
-		return true
-	}
 	if m.coveredRowCounts[string(operation.DebitAccount)] == 0 || !isDebit(operation) {
 		return false
 	}
@@ -156,16 +153,6 @@ func (m *Machine) holdRecord(added *record) {
 	added.holder = &orderedRequest{rows: []*record{added}, group: added.group}
 	m.orderedRequests = append(m.orderedRequests, added.holder)
 	m.assignBacklog(added)
-}
-
-// holdExtension makes the extension of a row in transit leave in the order of request, since it would otherwise race the
-// batch with the row's earlier expiry. A covered row needs no order. A row after a foreign one must not wait, because
-// the holder of that one may be waiting for it.
-func (m *Machine) holdExtension(request *orderedRequest, extended *record) {
-	if extended.holder == nil && !extended.isCoveredRow && !request.hasForeignRow {
-		extended.holder, request.rows = request, append(request.rows, extended)
-		m.assignBacklog(extended)
-	}
 }
 
 // addReservingAccounts adds the debit accounts of the rows that may compete for the last open reservations.

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -15,11 +16,10 @@ var (
 	ErrConflict = errors.New("the ID was used with other content")
 	// ErrOverloaded is a retryable refusal.
 	ErrOverloaded = errors.New("the node is overloaded")
-	// ErrInvalidExpiry reports an expiry that is past, beyond the maximum lifetime, or absent for an
-	// ID whose expiry only the ledger remembers.
+	// ErrInvalidExpiry reports an expiry that is past, or beyond the maximum lifetime.
 	ErrInvalidExpiry = errors.New("invalid expiry")
-	// ErrInvalidPredecessor reports a new attempt that does not name the entry which it must follow.
-	ErrInvalidPredecessor = errors.New("invalid retry_of")
+	// ErrInvalidPredecessor reports a retry under the ID of the unpaid attempt, as releases up to 0.3.0 made it.
+	ErrInvalidPredecessor = errors.New("an ID has one outcome, so this request can never pay; look the ID up, and send the retry under its retry_id without retry_of")
 	// ErrIDCollision reports an ID that differs from another operation's ID by the mask of the expiry markers.
 	ErrIDCollision = errors.New("the ID collides with an expiry marker, or with an operation whose ID differs by the marker mask, so a new attempt needs another ID")
 	// ErrUnauthorized reports a key that has no authority for the operation.
@@ -46,14 +46,10 @@ var (
 	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status", ErrUndetermined)
 	// ErrUnconfirmedExpiry is the ErrUndetermined of another member's attempt without an expiry marker.
 	ErrUnconfirmedExpiry = fmt.Errorf("%w: the attempt can no longer execute, but the debtor's node has not confirmed that; send the batch to that node", ErrUndetermined)
-	// ErrCanceled is the ErrUndetermined of an attempt with an explicit expiry that the marker of an earlier one canceled.
-	ErrCanceled = fmt.Errorf("%w: an attempt with an earlier expires_at expired at another node, which canceled this one; a repeat is a new attempt", ErrUndetermined)
-	// ErrExpiryInProgress is the ErrUndetermined of an extension that the expiry marker of the pending attempt would cancel.
-	ErrExpiryInProgress = fmt.Errorf("%w: the pending attempt has passed its expires_at, and its expiry is not confirmed yet; a repeat is then a new attempt", ErrUndetermined)
+	// ErrAwaitsVersion4 is the ErrUndetermined of a retry or a cancellation before the activation of protocol version 4.
+	ErrAwaitsVersion4 = fmt.Errorf("%w: retries and cancellations need protocol version 4; repeat the request once the members have activated it", ErrUndetermined)
 	// ErrExpiryAhead is the ErrUndetermined of an expiry that a node with a later checkpoint may have accepted.
 	ErrExpiryAhead = fmt.Errorf("%w: expires_at is within the maximum lifetime of the next checkpoints, but beyond that of this node's last one", ErrUndetermined)
-	// errPredecessorAhead is the ErrUndetermined of a retry_of that a node with a later checkpoint may have reported.
-	errPredecessorAhead = fmt.Errorf("%w", ErrUndetermined)
 	// ErrNodeRemoved is the ErrUndetermined of a secondary node whose peers refuse it.
 	ErrNodeRemoved = fmt.Errorf("%w: the ledger no longer lists this secondary node, so it can send nothing; repeat the request at another node of the member", ErrUndetermined)
 	// ErrUnreadableMemo is the ErrUndetermined of two operations that differ only in memo envelopes that this node cannot open.
@@ -84,9 +80,6 @@ func (s Status) String() string {
 // IsTerminal reports whether the attempt has ended.
 func (s Status) IsTerminal() bool { return s >= StatusReserved }
 
-// HasPosition reports whether State.Position and State.Outcome are set.
-func (s Status) HasPosition() bool { return s != StatusPending && s != StatusExpired }
-
 // State is what the node knows about one operation.
 type State struct {
 	Operation *protocol.Operation
@@ -97,17 +90,24 @@ type State struct {
 	Slot protocol.Slot
 	// Marker names the expiry marker of an expired attempt, from protocol version 2 on.
 	Marker protocol.Predecessor
+	// IsPermanent is set if the state is the outcome of its ID, and the activation of protocol version 4 is final.
+	IsPermanent bool
 }
 
-// NewFinalState returns the state of an entry of the final ledger.
+// HasPosition reports whether Position and Outcome are set.
+func (s *State) HasPosition() bool { return s.Outcome != 0 }
+
+// NewFinalState returns the state of an entry of the final ledger. A cancellation yields the attempt that it holds.
 func NewFinalState(entry ledger.Entry) State {
 	status := StatusFinal
-	if entry.Outcome.IsRejection() {
+	if entry.Outcome == protocol.OutcomeExpiredEntry {
+		status = StatusExpired
+	} else if entry.Outcome.IsRejection() {
 		status = StatusRejected
 	} else if entry.Outcome == protocol.OutcomeReserved {
 		status = StatusReserved
 	}
-	return State{Operation: entry.Operation, Status: status, Position: entry.Position, Outcome: entry.Outcome, Slot: entry.Slot}
+	return State{Operation: entry.Operation.GetAttempt(), Status: status, Position: entry.Position, Outcome: entry.Outcome, Slot: entry.Slot}
 }
 
 // Result is the response to one submitted operation. State is zero if Err is set.
@@ -116,7 +116,11 @@ type Result struct {
 	Err error
 
 	record *record // Set while the status is not terminal.
+	// submitted is the operation of the request, or nil if that is Operation.
+	submitted *protocol.Operation
 }
+
+func (r *Result) getSubmitted() *protocol.Operation { return cmp.Or(r.submitted, r.Operation) }
 
 // Expiry is an expired attempt of the node's own member.
 type Expiry struct {

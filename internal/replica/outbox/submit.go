@@ -29,12 +29,6 @@ type SubmitOptions struct {
 	// WaitTimeout is how long to wait for terminal states. With zero, the response follows the fsync.
 	WaitTimeout time.Duration
 	Authorize   Authorizer
-	// IgnoresLaterExpiry keeps an explicit expiry from extending an attempt or from following an expired one.
-	IgnoresLaterExpiry bool
-	// ReplacesRejected announces each attempt like one that names a predecessor.
-	ReplacesRejected bool
-	// DefersAcknowledgment spares a retry the wait for an unreachable node of the member.
-	DefersAcknowledgment bool
 	// LimitDefaultExpiry, unless nil, returns the expiry of an operation that states none, or its Err. It is called outside the machine.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 	// RequiresFirstReturn, unless nil, selects the returns to refuse if their original has another one. It runs in the machine.
@@ -48,11 +42,9 @@ type SubmitOptions struct {
 type Submission struct {
 	// Results has one result for each operation. The outcomes are those of the operations' order.
 	Results []Result
-	// Authorize, RequiresFirstReturn, IgnoresLaterExpiry and ReplacesRejected may be set before the first Machine.AdmitRows.
+	// Authorize and RequiresFirstReturn may be set before the first Machine.AdmitRows.
 	RequiresFirstReturn func(operation *protocol.Operation) bool
 	Authorize           Authorizer
-	IgnoresLaterExpiry  bool
-	ReplacesRejected    bool
 	// LimitDefaultExpiry may be set before the first PrepareRows.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 
@@ -116,10 +108,6 @@ func (m *Machine) AdmitRows(s *Submission) {
 		if !s.isUnordered && isPostponement(result.Err) {
 			s.rowRefusal = result.Err
 		}
-		// The retry_of may also be wrong, so it postpones only the rows that compete with it.
-		if !s.isUnordered && errors.Is(result.Err, errPredecessorAhead) {
-			m.postponeRow(s, result.Err)
-		}
 		if s.request != nil {
 			s.request.addRow(attempt, result.record)
 			s.request.group = getLaterGroup(s.request.group, result.record)
@@ -133,7 +121,7 @@ func (m *Machine) AdmitRows(s *Submission) {
 
 // isPostponement reports whether err refuses an attempt that a repeat of the request will start.
 func isPostponement(err error) bool {
-	return err != nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrHistoryGap) || errors.Is(err, ErrExpiryInProgress) || errors.Is(err, ErrExpiryAhead))
+	return err != nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrHistoryGap) || errors.Is(err, ErrExpiryAhead))
 }
 
 func (m *Machine) getLedgerTimes() ledgerTimes {
@@ -182,26 +170,25 @@ func (m *Machine) verifyCounterLeg(operation *protocol.Operation) error {
 }
 
 func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
-	operation, explicitExpiryMs, times, refusal := attempt.operation, s.operations[s.admittedCount].ExpiresAtMs, s.times, s.refusal
-	if s.IgnoresLaterExpiry {
-		explicitExpiryMs = 0
-	}
-	known, isAttempt := m.classifyRequest(operation, explicitExpiryMs, false)
+	times, refusal := s.times, s.refusal
+	known, isAttempt := m.classifyRequest(attempt.operation, false)
 	if !isAttempt {
-		m.announceRepeat(known.record, s.ReplacesRejected)
 		return known
 	}
-	attempt.replacesRejected = s.ReplacesRejected
+	if known.record != nil {
+		attempt.operation = buildCancellation(known.record.operation, attempt.operation.ExpiresAtMs)
+	}
+	operation := attempt.operation
 	if loadErr := cmp.Or(s.rowRefusal, s.loadErr); refusal == nil && loadErr != nil && m.addsLoad(*operation) {
 		refusal = loadErr
 	}
-	attempt.sizeBytes, attempt.group, attempt.explicitExpiryMs = operation.GetMaxSizeBytes(), m.openGroup, explicitExpiryMs
+	attempt.sizeBytes, attempt.group = operation.GetMaxSizeBytes(), m.openGroup
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), m.checkAttemptExpiry(operation.ExpiresAtMs, times))
 	if err == nil && operation.Kind != protocol.KindTokenRevocation { // That token may have filled the outbox.
 		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation), m.checkFirstReturn(operation, s))
 	}
 	if err == nil {
-		attempt.submitter, err = m.authorizeRow(s, known.record)
+		err = m.authorizeRow(s)
 	}
 	if err != nil {
 		return Result{Err: err}
@@ -213,11 +200,8 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if added == attempt && added.holder == nil && m.overtakesCoveredRows(operation) {
 		m.holdRecord(added)
 	}
-	if added != attempt && added.operation == operation && s.request != nil {
-		m.holdExtension(s.request, added)
-	}
-	m.appendItem(Item{operation: operation, isHeld: added.holder != nil, replacesRejected: s.ReplacesRejected})
-	return Result{State: State{Operation: operation}, record: added}
+	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
+	return Result{State: State{Operation: operation.GetAttempt()}, record: added, submitted: operation}
 }
 
 // checkAuthority returns an ErrUnauthorized unless the node can sign an operation of kind.

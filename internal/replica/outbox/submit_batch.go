@@ -21,13 +21,8 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 		if err == nil {
 			err = m.checkPromotionOrder(batch, head, newIndexes)
 		}
-		var submitter any
 		if err == nil {
-			attempts := make([]Attempt, len(newIndexes))
-			for attemptIndex, index := range newIndexes {
-				attempts[attemptIndex] = newAttempt(index, results[index].record)
-			}
-			submitter, err = authorize.authorizeAttempts(attempts...)
+			err = authorize.authorizeAttempts(newIndexes...)
 		}
 		if err != nil {
 			for _, index := range newIndexes {
@@ -35,9 +30,6 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 			}
 		} else {
 			m.storeBatch(batch, newIndexes, results)
-			for _, index := range newIndexes {
-				results[index].record.submitter = submitter
-			}
 		}
 	}
 	m.metrics.countRefusals(results)
@@ -52,12 +44,12 @@ func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Res
 	}
 	for _, index := range indexes {
 		added := m.addRecord(&record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.openGroup})
-		results[index] = Result{State: State{Operation: added.operation}, record: added}
+		results[index] = Result{State: State{Operation: added.operation.GetAttempt()}, record: added, submitted: &batch.Operations[index]}
 	}
 }
 
 // classifyBatch resolves the repeats and the invalid operations of batch, and returns the
-// indexes of the new attempts, whose results have the records that they extend. obstacle is set if sending batch could apply a resolved operation
+// indexes of the new attempts. obstacle is set if sending batch could apply a resolved operation
 // against its result.
 func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (results []Result, newIndexes []int, obstacle error) {
 	network := m.config.Network
@@ -73,7 +65,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 		// A comparison of plaintexts would let any key confirm a guessed memo. checkBatch refuses the attempt.
 		result, isAttempt := Result{}, true
 		if hasAuthority || !m.differsFromStored(operation) {
-			result, isAttempt = m.classifyRequest(operation, operation.ExpiresAtMs, true)
+			result, isAttempt = m.classifyRequest(operation, true)
 			isCompared := errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
 			isAttempt = isAttempt || (isCompared && !hasAuthority) // The store can have advanced.
 		}
@@ -88,12 +80,11 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 		isAdopted := batch.Member == m.config.Self && operation.ExpiresAtMs < minExpiryMs
 		switch {
 		case isAttempt && (expiryErr == nil || isAdopted):
-			newIndexes, firstAttempts[operation.ID], results[index].record = append(newIndexes, index), operation, result.record
+			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation
 		case isAttempt:
 			results[index].Err = expiryErr
 		default:
 			results[index] = result
-			m.announceRepeat(result.record, false)
 			if expiryErr == nil && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(operation) {
 				obstacle = fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
 				if errors.Is(result.Err, ErrUndetermined) {
@@ -115,7 +106,7 @@ func (m *Machine) differsFromStored(operation *protocol.Operation) bool {
 // time up to its expiry.
 func (m *Machine) isLedgerDuplicate(operation *protocol.Operation) bool {
 	entries, err := m.readEntries(operation.GetKey())
-	_, source := entries.getState()
+	source := entries.GetDecidingEntry()
 	isAdmissible := operation.Kind == protocol.KindExpiryMarker || entries.Missing != nil || !entries.hasEnded(operation)
 	network := m.config.Network
 	return err == nil && !isAdmissible && operation.ExpiresAtMs-network.GetSlotTimeMs(source.Slot) <= network.Timing.DuplicateWindowMs

@@ -99,7 +99,7 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, 
 	if err != nil {
 		return writeNothing, err
 	}
-	state, _ := entries.getState()
+	state := DecideState(&entries.IDResolution)
 	isEnded, isPassed := entries.hasEnded(operation), m.isPassed(operation)
 	isUnknown := isPassed && !entries.CoversLifetime(m.config.Network, operation)
 	facts := m.collectFacts(operation, State{Operation: operation}, &entries, hasHistoryGap)
@@ -119,7 +119,6 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, 
 		pending.resolution = Result{Err: entries.Missing}
 		return writeUnknownOutcome, nil
 	case !isPassed && !isEnded:
-		m.checkVersion1Marker(pending, &entries)
 	case step == stepWait:
 		pending.awaitsHistory = facts.hasHistoryGap
 	case step == stepExpire || !m.requestMarker(pending):
@@ -170,7 +169,7 @@ func (m *Machine) expireRecords(expired []*protocol.Operation, hasHistoryGap boo
 		entries, err := m.readEntries(operation.GetKey())
 		resolution := Result{State: m.addMarker(State{Operation: operation, Status: StatusExpired, Slot: m.final.Checkpoint.Slot}, &entries)}
 		if err == nil {
-			err = m.checkUnpaidReport(resolution.State, &entries, hasHistoryGap)
+			err = m.checkReport(resolution, &entries, hasHistoryGap)
 		}
 		if err != nil {
 			resolution = Result{Err: err}

@@ -84,7 +84,7 @@ func (m *Machine) addTentativeState(chain *[]*ledger.Diff, key protocol.Operatio
 	switch {
 	case !isFound:
 	// The chain can still hold an entry that is committed.
-	case result.Status.HasPosition() && entry.Position <= result.Position:
+	case result.HasPosition() && entry.Position <= result.Position:
 	case result.Operation != nil && !isEndedBy(result.Operation, entry):
 	case result.record != nil && m.compareContent(result.Operation, entry.Operation) != nil:
 	default:

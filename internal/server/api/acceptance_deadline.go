@@ -71,7 +71,7 @@ func (s *server) applyMessageDeadline(acceptance *protocol.Operation, reserved l
 	known, err := s.findState(acceptance.GetKey())
 	hasPassed := deadline.Before(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot))
 	switch {
-	case err == nil && (known.Status.HasPosition() || acceptance.ExpiresAtMs <= known.Operation.ExpiresAtMs):
+	case err == nil && (known.HasPosition() || acceptance.ExpiresAtMs <= known.Operation.ExpiresAtMs):
 		return nil // It is a repeat.
 	case hasPassed && (errors.Is(err, outbox.ErrUndetermined) || errors.Is(err, outbox.ErrInterrupted)):
 		return err

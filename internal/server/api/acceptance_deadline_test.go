@@ -81,8 +81,7 @@ func TestRepeatWithoutAnExpiryDoesNotReviveAnAcceptanceWithAMessageDeadline(t *t
 
 	creditor.SetStatus(api.NodeStatus{State: client.NodeStalled})
 	acceptance.ExpiresAt = time.Time{}
-	_, err := creditor.Client.AcceptTransfer(ctx, acceptance, client.Options{})
-	require.Error(t, err)
+	require.Equal(t, client.StatusExpired, must(creditor.Client.AcceptTransfer(ctx, acceptance, client.Options{})).Status)
 	creditor.SetState(client.NodeReady)
 	require.Equal(t, client.StatusExpired, must(creditor.Client.AcceptTransfer(ctx, acceptance, client.Options{})).Status)
 }

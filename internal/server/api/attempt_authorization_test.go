@@ -37,30 +37,6 @@ func extendTransfer(transfer client.TransferRequest) client.TransferRequest {
 	return transfer
 }
 
-func TestExtensionOfAnotherTokensPaymentIsWithinTheLimits(t *testing.T) {
-	node, ctx := apitest.NewLedger(t, 1).Nodes[0], t.Context()
-	for name, testCase := range map[string]struct {
-		limit        client.TokenLimit
-		expectedCode string
-	}{
-		"currency":    {client.TokenLimit{Currency: "EUR"}, client.CodeLimitExceeded},
-		"per-payment": {client.TokenLimit{Currency: "USD", PerPayment: "1"}, client.CodeLimitExceeded},
-		"daily":       {client.TokenLimit{Currency: "USD", Daily: "1"}, client.CodeLimitExceeded},
-		"threshold":   {client.TokenLimit{Currency: "USD", ApprovalThreshold: "1"}, client.CodeApprovalRequired},
-	} {
-		payer := connectWithToken(t, node, client.TokenRequest{Name: name, Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{testCase.limit}}).Client
-		for path, send := range listTransferSenders(t, node) {
-			transfer := newExpiringTransfer("500")
-			require.NoError(t, send(node.Client, transfer))
-			require.NoError(t, send(payer, transfer), "a repeat needs no authorization")
-			err := send(payer, extendTransfer(transfer))
-			require.True(t, client.HasCode(err, testCase.expectedCode), "%s, %s: error %v", name, path, err)
-			require.ErrorContains(t, err, "stays pending")
-			require.Equal(t, transfer.ExpiresAt, must(node.Client.GetTransfer(ctx, node.Member, transfer.ID, client.Options{})).ExpiresAt)
-		}
-	}
-}
-
 func TestExtensionOfAnOwnPaymentIsNotChargedAgain(t *testing.T) {
 	node := apitest.NewLedger(t, 1).Nodes[0]
 	payer := connectWithLimit(t, node, client.TokenLimit{Daily: "20"})

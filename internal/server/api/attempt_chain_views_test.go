@@ -12,7 +12,7 @@ import (
 // Each test produces a correct response for which the promise check has an exemption.
 
 func TestNodeThatLagsSendsARejectionAndItsRetryAsTentative(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	s.ExecuteOperations(newScenarioTransfer(1, uncoveredAmount))
 	s.ExecuteOperations(newFollowingAttempt(newScenarioTransfer(1, 500), ledger.Entry{Position: 0}))
 	readEvent := openEvents(t, s.debtor, client.EventQuery{IncludeTentative: true})
@@ -34,10 +34,10 @@ func TestCanceledAttemptIsReportedWithTheExpiryInTheMarker(t *testing.T) {
 	require.Equal(t, markedExpiryMs, s.finalizeUntilLookup("200 expired", canceled, s.debtor).ExpiresAt.UnixMilli())
 }
 
-func TestMarkerOfVersion1ThatExecutesInVersion2DescribesNoAttempt(t *testing.T) {
-	s := newIDScenario(t)
+func TestMarkerWithoutAnAttemptExpiresItsID(t *testing.T) {
+	s := newVersion3Scenario(t)
 	attempt := newScenarioTransfer(1, 500)
 	s.commitOperation(*attempt.BuildExpiryMarker(0, false))
-	s.requireLookup("404 retryable", attempt, s.archive, s.creditor, s.debtor)
-	s.requireResponse("422 expires_at", s.debtor, "/v1/transfers", convertToTransferRequest(attempt))
+	s.requireLookup("200 expired", attempt, s.archive, s.creditor, s.debtor)
+	s.requireResponse("200 expired", s.debtor, "/v1/transfers", convertToTransferRequest(attempt))
 }

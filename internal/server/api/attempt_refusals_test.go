@@ -35,7 +35,6 @@ func TestRefusalWithTheReasonOfALackOfFundsAdmitsNoRetry(t *testing.T) {
 	s.requireResponse("200 rejected", s.debtor, "/v1/transfers", request)
 	for _, request.RetryOf = range []*uint64{refused.Position, refused.DecisionPosition} {
 		s.requireResponse("422 retry_of", s.debtor, "/v1/transfers", request)
-		s.requireResponse("404 retryable", s.debtor, fmt.Sprint(getOperationPath(transfer), "?retry_of=", *request.RetryOf), nil)
 	}
 }
 
@@ -74,7 +73,7 @@ func (s *idScenario) signExchange(number uint64) client.ExchangeRequest {
 }
 
 func TestAnnouncedRetryHidesOnlyItsOwnExpiry(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	expired := newScenarioTransfer(1, 500)
 	s.commitExpiry(expired)
 	retry := newFollowingAttempt(s.newLongTransfer(2, 500), s.commitExpiry(newScenarioTransfer(2, 500)))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
-	"github.com/lindqvist-cooperative/ledger/receipt"
 )
 
 // newPlainRemittances has no account policy, and does not finalize yet.
@@ -26,51 +25,6 @@ func (r remittances) newFailoverClient() *client.Client {
 	}))
 }
 
-func TestRejectionForLackOfFundsAdmitsOneNamedAttempt(t *testing.T) {
-	r, ctx := newPlainRemittances(t), t.Context()
-	r.StartFinalizing()
-	original := newRemittance()
-	original.Amount = "1000001"
-	submitRetry := func(position *uint64) (client.Operation, error) {
-		retry := original
-		retry.RetryOf = position
-		return r.debtor.SubmitTransfer(ctx, retry, untilTerminal)
-	}
-	expectRejection, expectPayment := r.expectState(client.StatusRejected, "AM04"), r.expectState(client.StatusFinal, "")
-	first := expectRejection(submitRetry(nil))
-	second := expectRejection(submitRetry(first.Position))
-	funding := newRemittance()
-	funding.Creditor = remitter
-	funded := expectPayment(r.creditor.SubmitTransfer(ctx, funding, untilTerminal))
-	for _, position := range []*uint64{nil, first.Position} {
-		if actual := expectRejection(submitRetry(position)); *actual.Position != *second.Position || *actual.RetryOf != *first.Position {
-			t.Errorf("a repeat has the state %+v, expected %+v", actual, second)
-		}
-	}
-	r.expectProblem(client.CodeInvalidField, "retry_of")(submitRetry(funded.Position))
-	for _, position := range []*uint64{second.Position, second.Position, first.Position, nil} {
-		expectPayment(submitRetry(position))
-	}
-	// The events also wait until the other node has committed the payment.
-	r.assertEvents(r.newFailoverClient(), client.EventQuery{Member: remitter},
-		"rejection transfer rejected []", "rejection transfer rejected []", "credit transfer final []", "debit transfer final []")
-	r.assertBalance(remitter, "99.00", "0.00")
-
-	for position, expected := range map[*uint64]string{nil: "final", first.Position: "rejected", second.Position: "rejected"} {
-		actual := must(receipt.Verify(must(r.other.GetGenesis(ctx)), must(r.other.GetReceipt(ctx, remitter, original.ID, client.Options{Position: position}))))
-		if actual.Status != expected || (position != nil && actual.Position != *position) {
-			t.Errorf("receipt %+v, expected the status %s", actual, expected)
-		}
-	}
-	_, err := r.other.GetReceipt(ctx, remitter, original.ID, client.Options{Position: funded.Position})
-	r.expectProblem(client.CodeInvalidField, "position")(client.Operation{}, err)
-	r.assertAuditPasses()
-
-	original = newRemittance()
-	original.CreditAccount = "absent"
-	r.expectProblem(client.CodeInvalidField, "retry_of")(submitRetry(r.expectState(client.StatusRejected, "AC03")(submitRetry(nil)).Position))
-}
-
 func TestEveryNodeDescribesAnExpiryFromItsMarker(t *testing.T) {
 	r, ctx, transfer := newPlainRemittances(t), t.Context(), newRemittance()
 	pending := must(r.debtor.SubmitTransfer(ctx, transfer, client.Options{}))
@@ -83,7 +37,7 @@ func TestEveryNodeDescribesAnExpiryFromItsMarker(t *testing.T) {
 		t.Errorf("another member's node has %+v, expected %+v without its memo", expired, pending)
 	}
 	r.expectState(client.StatusExpired, "AB03")(r.debtor.SubmitTransfer(ctx, transfer, untilTerminal))
-	transfer.RetryOf = expired.MarkerPosition
+	transfer.ID = expired.RetryID
 	r.expectState(client.StatusFinal, "")(r.debtor.SubmitTransfer(ctx, transfer, untilTerminal))
 	r.assertEvents(r.debtor, client.EventQuery{}, "expiry transfer expired [for customer 17]", "debit transfer final [for customer 17]")
 	r.assertEvents(r.newFailoverClient(), client.EventQuery{Member: remitter}, "expiry transfer expired []", "debit transfer final []")

@@ -113,14 +113,14 @@ func (b *bulkRequest) postponeLaterTransfers(operations []protocol.Operation, au
 		return authorize
 	}
 	earlierCount := len(slices.DeleteFunc(slices.Clone(b.itemErrors[:itemIndex]), func(err error) bool { return err != nil }))
-	return func(attempts ...outbox.Attempt) (any, error) {
-		if attempt := attempts[0]; attempt.Index >= earlierCount && !attempt.IsExtension && operations[attempt.Index].Kind == protocol.KindTransfer {
-			return nil, b.readiness.unreadiness
+	return func(indexes ...int) error {
+		if index := indexes[0]; index >= earlierCount && operations[index].Kind == protocol.KindTransfer {
+			return b.readiness.unreadiness
 		}
 		if authorize == nil {
-			return nil, nil
+			return nil
 		}
-		return authorize(attempts...)
+		return authorize(indexes...)
 	}
 }
 

@@ -41,7 +41,7 @@ func (s *server) selectConfiguration(state *outbox.State) *protocol.Configuratio
 		transitions := s.Store.GetTransitions()
 		number := sort.Search(len(transitions), func(index int) bool {
 			end := &transitions[index].Certificate.Checkpoint
-			if state.Status == outbox.StatusExpired {
+			if !state.HasPosition() {
 				return state.Slot <= end.Slot
 			}
 			return state.Position < end.LedgerSize
@@ -116,9 +116,9 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 		description.Memo, description.IsMemoUnreadable = s.openMemo(operation)
 		description.Payment = iso20022.DecodeDetails(description.Memo)
 	}
-	switch state.Status {
-	case outbox.StatusPending:
-	case outbox.StatusExpired:
+	switch {
+	case state.Status == outbox.StatusPending:
+	case !state.HasPosition():
 		description.Reason, description.ReasonDetail = "AB03", "the expiry passed before the operation had a position"
 		description.MarkerPosition = state.Marker.GetPosition()
 	default:
@@ -126,6 +126,9 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 		if state.Outcome.IsRejection() {
 			description.Reason, description.ReasonDetail = state.Outcome.GetReason()
 		}
+	}
+	if state.IsPermanent || configuration.IsVersion4() {
+		description.RetryID = receiptbuilder.DescribeRetryID(state.Status.String(), operation.ID)
 	}
 	return description
 }

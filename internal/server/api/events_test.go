@@ -89,7 +89,7 @@ func TestExpiryIsStreamedAndReplayed(t *testing.T) {
 	event := readEvent()
 	assertEqual(t, "event", "expiry expired AB03 "+transfer.ID, fmt.Sprint(event.Event, " ", event.Status, " ", event.Reason, " ", event.ID))
 
-	transfer.ExpiresAt = transfer.ExpiresAt.Add(10 * time.Minute)
+	transfer.ID, transfer.ExpiresAt = event.RetryID, transfer.ExpiresAt.Add(10*time.Minute)
 	assertEqual(t, "new attempt", client.StatusFinal, must(node.Client.SubmitTransfer(t.Context(), transfer, wait)).Status)
 	assertEqual(t, "next event", client.EventDebit, readEvent().Event)
 	readEvent = openEvents(t, node, client.EventQuery{})

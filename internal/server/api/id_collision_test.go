@@ -88,12 +88,11 @@ func TestMarkerOfAMarkerLeavesTheTransferExpired(t *testing.T) {
 	s.commitExpiry(*transfer.BuildExpiryMarker(0, true))
 	require.Equal(t, "5.00", s.requireLookup("200 expired", transfer, s.Nodes...).Amount)
 	transfer.ExpiresAtMs = s.GetTime().Add(time.Minute).UnixMilli()
-	s.requireResponse("422 id", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	s.requireResponse("200 expired", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
 	s.PassDuplicateWindow()
 	s.requireResponse("200 expired", s.debtor, "/v1/transfers", convertToTransferRequest(newScenarioTransfer(1, 500)))
 	transfer.ExpiresAtMs = s.GetTime().Add(time.Minute).UnixMilli()
-	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
-	s.finalizeUntilLookup("200 final", transfer, s.debtor)
+	s.requireResponse("200 expired", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
 }
 
 func TestPendingTransferExpiresIfAMarkerTakesItsID(t *testing.T) {
@@ -192,7 +191,7 @@ func TestAuditPassesWithIDsThatDifferByTheMarkerMask(t *testing.T) {
 }
 
 func TestIDWithManyRetriesKeepsItsStateBeforeTheIDIndex(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	s.StopNode(s.debtor)
 	transfer := newScenarioTransfer(1, uncoveredAmount)
 	last := s.commitOperation(transfer)

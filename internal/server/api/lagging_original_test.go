@@ -20,7 +20,7 @@ func TestOriginalThatCanStillBePaidIsNotRefusedPermanently(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, transfer := newIDScenario(t), newScenarioTransfer(1, 500)
+			s, transfer := newVersion3Scenario(t), newScenarioTransfer(1, 500)
 			commitUnpaid(s, transfer)
 			body, _ := newLinkedRequest(1, transfer, "amount", "1.00", "reason", "FOCR")
 			s.requireResponse("409 original_id retryable", s.creditor, "/v1/returns", body)

@@ -93,9 +93,9 @@ func (s *server) newWaitingFinder(ctx context.Context, kind protocol.OperationKi
 	}
 }
 
-// admitsLaterAttempt reports whether the ID of state is unpaid, and an attempt that the node has not seen may pay it.
+// admitsLaterAttempt reports whether the ID of state is unpaid, and a later checkpoint may show it paid.
 func admitsLaterAttempt(state outbox.State) bool {
-	return !state.Status.HasPosition() || !state.Status.IsTerminal() || convertToEntry(state).IsRetriable()
+	return !state.IsPermanent && (!state.HasPosition() || !state.Status.IsTerminal() || convertToEntry(state).IsRetriable())
 }
 
 // buildLinked returns an acceptance, refusal, return or recall of this node's member, with its memo encrypted.
@@ -126,7 +126,10 @@ func (s *server) preferOpenReservation(findOriginal stateFinder) stateFinder {
 			return findOriginal(key)
 		}
 		entry, err := s.Store.ReadOwnEntry(reservation.Position)
-		return outbox.NewFinalState(entry), err
+		if err != nil {
+			return outbox.State{}, err
+		}
+		return outbox.NewFinalState(entry), nil
 	}
 }
 
@@ -136,8 +139,7 @@ func (s *server) buildWithoutBasis(kind protocol.OperationKind, key protocol.Ope
 	id, _ := operationbuilder.ParseID(fields.ID) // ParseOriginalKey has checked it.
 	if stored, err := s.findState(protocol.OperationKey{Member: s.Self, ID: id}); err == nil && stored.Operation.Kind == kind {
 		link, err := stored.Operation.DecodeLink()
-		isRepeat := stored.Status.HasPosition() || fields.ExpiresAt.UnixMilli() <= stored.Operation.ExpiresAtMs
-		if err == nil && link.GetKey() == key && isRepeat {
+		if err == nil && link.GetKey() == key {
 			return operationbuilder.BuildLinkedRepeat(s.Network.GetCurrentEpoch(), kind, s.Self, fields, link.Original)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -45,7 +44,7 @@ func (s *idScenario) requireViews(expected string, transfer protocol.Operation, 
 }
 
 func TestListingsAndSearchShowOnlyTheLatestAttempt(t *testing.T) {
-	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s, transfer := newVersion3Scenario(t), newScenarioTransfer(1, uncoveredAmount)
 	rejection := s.commitOperation(transfer)
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)
 	rejection = s.commitOperation(newFollowingAttempt(transfer, rejection))
@@ -59,12 +58,6 @@ func TestListingsAndSearchShowOnlyTheLatestAttempt(t *testing.T) {
 	s.requireViews("[final] [] [final]", transfer, s.creditor)
 }
 
-func TestRejectionWithAPendingRetryIsNotListed(t *testing.T) {
-	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
-	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(newFollowingAttempt(transfer, s.commitOperation(transfer))))
-	s.requireViews("[] [] [pending]", transfer, s.debtor)
-}
-
 func TestRejectionWhoseIDWasPaidAfterTheDuplicateWindowIsNotListed(t *testing.T) {
 	s, transfer := newIDScenario(t), newScenarioTransfer(1, 1)
 	misdirected := transfer
@@ -76,7 +69,7 @@ func TestRejectionWhoseIDWasPaidAfterTheDuplicateWindowIsNotListed(t *testing.T)
 }
 
 func TestListingNamesAndPassesARejectionWhoseLookUpIsUndetermined(t *testing.T) {
-	s, transfer, expired := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 1)
+	s, transfer, expired := newVersion3Scenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 1)
 	s.commitOperation(newScenarioTransfer(4, 1))
 	s.commitOperation(transfer)
 	s.commitExpiry(expired)
@@ -102,7 +95,7 @@ func TestPrunedNodeStillListsItsRejections(t *testing.T) {
 }
 
 func TestPrunedCreditorListsNoRejectionThatALaterAttemptFollows(t *testing.T) {
-	s, expired, redirected := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, uncoveredAmount)
+	s, expired, redirected := newVersion3Scenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, uncoveredAmount)
 	s.commitExpiry(newFollowingAttempt(expired, s.commitOperation(expired)))
 	retry := newFollowingAttempt(redirected, s.commitOperation(redirected))
 	retry.Creditor, retry.Amount = 0, 1
@@ -126,7 +119,7 @@ func TestListingRefusesACursorBeyondTheLedger(t *testing.T) {
 }
 
 func TestCreditorDoesNotOmitAnUndeterminedID(t *testing.T) {
-	s, rejected, expired := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 1)
+	s, rejected, expired := newVersion3Scenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 1)
 	s.commitOperation(rejected)
 	s.commitExpiry(expired)
 	s.creditor.SetState(client.NodeStalled)
@@ -139,22 +132,19 @@ func TestCreditorDoesNotOmitAnUndeterminedID(t *testing.T) {
 	}
 }
 
-func TestReturnIgnoresAnotherDebtorsExpiredRetryOfItsUETR(t *testing.T) {
+func TestReturnIgnoresAnotherDebtorsRejectionOfItsUETR(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
 	r := remittances{Ledger: ledger, t: t, debtor: ledger.Nodes[0].Client, creditor: ledger.Nodes[1].Client}
 	other := protocoltest.NewTransfer(0, 2, 1, uncoveredAmount, 0)
 	other.ID = uuid.MustParse(apitest.FormatUETR(1))
-	rejection := r.CommitOperations(other)[0]
-	retry := newFollowingAttempt(other, rejection)
-	retry.ExpiresAtMs = r.GetTime().UnixMilli()
-	require.Len(t, r.CommitOperations(*retry.BuildExpiryMarker(0, true)), 1)
+	require.Len(t, r.CommitOperations(other), 1)
 	r.StartFinalizing()
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	r.expectReport(r.creditor, formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "ACSC: ACSC/")
 }
 
 func TestBackfilledRejectionsBeforeTheIDIndexAreListed(t *testing.T) {
-	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s, transfer := newVersion3Scenario(t), newScenarioTransfer(1, uncoveredAmount)
 	s.StopNode(s.creditor)
 	s.commitOperation(transfer)
 	paid := newFollowingAttempt(newScenarioTransfer(2, 1), s.commitOperation(newScenarioTransfer(2, uncoveredAmount)))
@@ -167,22 +157,8 @@ func TestBackfilledRejectionsBeforeTheIDIndexAreListed(t *testing.T) {
 	s.requireViews("[final rejected] [rejected] [final]", paid, s.creditor)
 }
 
-func TestListingPassesARejectionWhoseRetryHasAnUnconfirmedExpiry(t *testing.T) {
-	s, transfer := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
-	s.StopNode(s.debtor)
-	retry := newFollowingAttempt(transfer, s.commitOperation(transfer))
-	retry.ExpiresAtMs = s.GetTime().Add(time.Minute).UnixMilli()
-	require.Nil(t, s.submitBatch(s.creditor, retry).Error)
-	s.AdvanceTime(2 * time.Minute)
-	s.FinalizeUntil("the look-up is undetermined", func() bool {
-		s.AdvanceTime(time.Minute)
-		return s.sendRequest(s.creditor, getOperationPath(transfer), nil).summary == "503 retryable"
-	})
-	s.requireViews("[] [] [503]", transfer, s.creditor)
-}
-
 func newRemovalScenario(t *testing.T) *idScenario {
-	return convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewFixture(5, 4, 4)))
+	return convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion3Fixture(5, 4, 4)))
 }
 
 // removeCreditor removes creditorMember from the ledger, and stalls its node.

@@ -7,12 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 // Allocated bytes stand in for time, since they do not depend on the machine's load. So the test is not parallel.
 func TestListingOfAnIDIsLinearInItsRetries(t *testing.T) {
-	s, transfer := convertToIDScenario(t, apitest.NewLedger(t, 3)), newScenarioTransfer(1, uncoveredAmount)
+	s, transfer := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion3Fixture(4, 4, 4))), newScenarioTransfer(1, uncoveredAmount)
 	rejection := s.commitOperation(transfer)
 	measureAfterRetries := func(addedCount int) (minBytes uint64) {
 		for range addedCount {

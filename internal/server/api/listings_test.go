@@ -124,5 +124,5 @@ func TestListingHasPendingAndExpiredTransfers(t *testing.T) {
 	assertEqual(t, "expired", "2 expired", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusExpired}))
 	late.ExpiresAt = time.Now().Add(3 * time.Minute)
 	must(node.Client.SubmitTransfer(t.Context(), late, wait))
-	assertEqual(t, "expired and then paid", "", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusExpired}))
+	assertEqual(t, "expired and then repeated", "2 expired", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusExpired}))
 }

@@ -81,8 +81,6 @@ func (n *localNode) ReadLedger(_ context.Context, query client.LedgerQuery) (cli
 
 // convertOptions limits the wait of options to that of the request.
 func (n *localNode) convertOptions(options client.Options) (waitOptions responseOptions) {
-	waitOptions.ignoresLaterExpiry, waitOptions.replacesRejected = options.IgnoresLaterExpiry, options.ReplacesRejected
-	waitOptions.defersAcknowledgment = options.DefersAcknowledgment
 	if options.Wait {
 		waitOptions.waitTimeout = max(0, time.Until(n.deadline))
 	}

@@ -39,11 +39,10 @@ func (s *server) findOperationKey(debtor, id string) (key protocol.OperationKey,
 func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 	isCurrent, syncErr := s.checkSynced()
 	head := s.Store.GetHead()
-	// A final entry is read from its block, which must not happen under the outbox's mutex. Only
-	// the outbox knows whether an attempt follows a retriable one.
+	// A final entry is read from its block, which must not happen under the outbox's mutex.
 	resolution, resolveErr := s.Store.ResolveID(key)
 	if resolveErr == nil && resolution.IsConsumed() {
-		return outbox.NewFinalState(resolution.Entry), nil
+		return outbox.DecideState(&resolution), nil
 	}
 	state, isFound, err := s.Submissions.GetState(key)
 	pruned, isPruned := errors.AsType[*statestore.PrunedError](err)
@@ -83,14 +82,8 @@ func (s *server) lookUpOperation(request *http.Request) (state outbox.State, opt
 	if options, err = parseResponseOptions(request); err != nil {
 		return state, options, err
 	}
-	query := newQueryParser(request)
-	retryOf := query.parseUint("retry_of", 0, protocol.MaxPosition)
 	key, err := s.parseOperationKey(request)
-	switch err = cmp.Or(query.err, err); {
-	case err != nil:
-	case query.Get("retry_of") != "":
-		state, err = s.waitForRetry(request.Context(), key, retryOf, options.waitTimeout)
-	default:
+	if err == nil {
 		state, err = s.waitForState(request.Context(), key, options.waitTimeout)
 	}
 	return state, options, err
@@ -109,29 +102,16 @@ func (s *server) waitForState(ctx context.Context, key protocol.OperationKey, ti
 	return s.findState(key)
 }
 
-// waitForConfirmation waits for the member's other nodes to store a retry, until options.waitTimeout after startTime. A longer
-// wait or a 503 would make a client fail over to a node that may report the earlier outcome.
-func (s *server) waitForConfirmation(ctx context.Context, state outbox.State, options responseOptions, startTime time.Time) {
-	if state.Operation.GetPredecessor() == protocol.NoPredecessor || options.defersAcknowledgment || !s.canWait() {
-		return
-	}
-	ctx, cancel := context.WithDeadline(ctx, startTime.Add(options.waitTimeout))
-	defer cancel()
-	s.Submissions.WaitForConfirmation(ctx, state)
-}
-
 func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	isMessage := query.parseFormat(iso20022.TypeTransfer) != ""
 	if query.err != nil {
 		return query.err
 	}
-	startTime := time.Now()
 	state, options, err := s.lookUpOperation(request)
 	if err != nil {
 		return err
 	}
-	s.waitForConfirmation(request.Context(), state, options, startTime)
 	s.waitForDecision(request.Context(), state, options)
 	if isMessage {
 		return s.writeTransferMessage(writer, request, state, options)
@@ -159,7 +139,7 @@ func (s *server) lookUpEntry(request *http.Request) (outbox.State, responseOptio
 	// A final entry needs no look-up. It may be an expiry marker, or be followed by entries that the node lacks.
 	if query.Get("position") == "" || position >= s.Store.GetHead().Checkpoint.LedgerSize {
 		state, options, err := s.lookUpOperation(request)
-		if err != nil || query.Get("position") == "" || (state.Status.HasPosition() && state.Position == position) {
+		if err != nil || query.Get("position") == "" || (state.HasPosition() && state.Position == position) {
 			return state, options, err
 		}
 		if position >= s.Store.GetHead().Checkpoint.LedgerSize && admitsLaterAttempt(state) {
@@ -175,7 +155,10 @@ func (s *server) lookUpEntry(request *http.Request) (outbox.State, responseOptio
 	if errors.Is(err, statestore.ErrOutOfRange) || (err == nil && entry.Operation.GetKey() != key) {
 		err = newFieldProblem(http.StatusUnprocessableEntity, "position", "%d is not a final position of operation %s", position, key.ID)
 	}
-	return outbox.NewFinalState(entry), options, err
+	if err != nil {
+		return outbox.State{}, options, err
+	}
+	return outbox.NewFinalState(entry), options, nil
 }
 
 func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
@@ -184,7 +167,7 @@ func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	s.waitForDecision(request.Context(), state, options)
-	if !state.Status.IsTerminal() || !state.Status.HasPosition() {
+	if !state.Status.IsTerminal() || !state.HasPosition() {
 		problem := newProblem(http.StatusConflict, client.CodeNotFinal, "operation %s is %s; only a reserved, final or rejected one has a receipt", state.Operation.ID, state.Status)
 		problem.IsRetryable = !state.Status.IsTerminal()
 		return problem

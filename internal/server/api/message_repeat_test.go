@@ -44,28 +44,6 @@ func TestStalledNodeReportsNoRejectionThatARetryMayHaveFollowed(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status)
 }
 
-func TestRepeatOfARetryMakesNoFurtherAttempt(t *testing.T) {
-	for name, message := range map[string]string{
-		"closed account": uetrPattern.ReplaceAllString(formatTransferMessage(1), ""), "lack of funds": strings.Replace(formatTransferMessage(1), "10.00", "2000000", 1),
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newMessageLedger(t)
-			if name == "closed account" {
-				r.setPolicy(client.IncomingClosed)
-			}
-			startSize := must(r.debtor.GetStatus(t.Context())).Checkpoint.LedgerSize
-			for _, request := range []struct {
-				query, messageID string
-				attemptCount     uint64
-			}{{"", "M1", 1}, {"&retry_rejected=true", "M1", 2}, {"&retry_rejected=true", "M1", 2}, {"&retry_rejected=true", "M2", 3}, {"&retry_rejected=true", "M2", 3}} {
-				_, report := postMessage(r.Nodes[0], "reference=17&wait=final"+request.query, strings.Replace(message, "M1", request.messageID, 1))
-				require.Contains(t, report, "<TxSts>RJCT")
-				require.Equal(t, request.attemptCount, must(r.debtor.GetStatus(t.Context())).Checkpoint.LedgerSize-startSize, "%+v", request)
-			}
-		})
-	}
-}
-
 func TestPassedDeadlineRefusesOnlyItsUnsentTransaction(t *testing.T) {
 	r := newMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")

@@ -235,20 +235,3 @@ func TestTransferMessageNeverContradictsTheLedger(t *testing.T) {
 		assertContains(t, fmt.Sprint(string(message), err), test.expected)
 	}
 }
-
-func TestExpiredReturnIsPaidOnlyByARetry(t *testing.T) {
-	r := newMessageLedger(t)
-	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
-	message := apitest.FormatReturnMessage(apitest.FormatReturn("R1", 1, "4.00"))
-	submitReturn := func(options client.MessageOptions) string {
-		return must(r.creditor.SubmitMessage(t.Context(), []byte(message), options, untilTerminal)).GroupStatus
-	}
-	r.AdvanceTime(8 * time.Second)
-	assertEqual(t, "status after the expiry", "RJCT", submitReturn(client.MessageOptions{ExpiresAt: time.Now().Add(5 * time.Second)}))
-	r.expectReport(r.creditor, message, "RJCT: RJCT/AB03")
-	for range 2 {
-		assertEqual(t, "status after a retry", "ACSC", submitReturn(client.MessageOptions{RetriesRejected: true}))
-	}
-	r.AdvanceTime(0)
-	r.assertBalance(remitter, "999994.00", "0.00")
-}

@@ -54,34 +54,8 @@ func TestAcknowledgedTransferOutlastsAGap(t *testing.T) {
 	require.Equal(t, []string{"debit 2", "expiry 1"}, s.listEvents(s.debtor))
 }
 
-func TestAcknowledgedRetryIsSentAlthoughItsPredecessorIsInAGap(t *testing.T) {
-	s := newIDScenario(t)
-	// The amount of this old record, which the outbox cannot resolve in the gap, leaves no funds for the retries.
-	old := newScenarioTransfer(1, 99_999_900)
-	old.Creditor = debtorMember
-	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(old))
-	s.finalizeUntilLookup("200 final", old, s.debtor)
-	s.PassDuplicateWindow()
-	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(newScenarioTransfer(2, uncoveredAmount)))
-	rejection := s.finalizeUntilLookup("200 rejected", newScenarioTransfer(2, 0), s.debtor)
-	retries := []protocol.Operation{s.newLongTransfer(2, 500), newFollowingAttempt(s.newLongTransfer(3, 500), s.commitExpiry(newScenarioTransfer(3, 500)))}
-	retries[0].SetPredecessor(protocol.NewPredecessor(*rejection.Position))
-	for _, retry := range retries {
-		s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(retry))
-	}
-	s.StopNode(s.debtor)
-	s.DeleteState(s.debtor)
-	s.StartFromSnapshot(s.debtor)
-	for _, retry := range retries {
-		s.requireLookup("200 pending", retry, s.debtor)
-	}
-	for _, retry := range retries {
-		s.finalizeUntilLookup("200 final", retry, s.debtor)
-	}
-}
-
 func TestUnpaidAttemptIsNotReportedIfMissingHistoryFollowsIt(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	rejected, expired, refused := newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, 500), newScenarioTransfer(3, 500)
 	refused.CreditAccount = []byte("absent")
 	rejection, marker := s.commitOperation(rejected), s.commitExpiry(expired)
@@ -115,8 +89,8 @@ func TestRepeatOfAnOldBatchIsNotTooLateAtANodeWithoutItsEntry(t *testing.T) {
 	require.Equal(t, client.CodeHistoryPruned, s.submitBatch(s.creditor, paid).Error.Code)
 }
 
-func TestNewAttemptNamesAnEntryInAGap(t *testing.T) {
-	s := newIDScenario(t)
+func TestNoAttemptFollowsAnOutcomeInAGap(t *testing.T) {
+	s := newVersion3Scenario(t)
 	s.StopNode(s.debtor)
 	named := newFollowingAttempt(newScenarioTransfer(1, 500), s.commitExpiry(newScenarioTransfer(1, 500)))
 	s.commitExpiry(newScenarioTransfer(2, 500))
@@ -127,8 +101,7 @@ func TestNewAttemptNamesAnEntryInAGap(t *testing.T) {
 	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(newScenarioTransfer(3, uncoveredAmount)))
 	s.requireResponse("410 consumed", s.debtor, "/v1/transfers", convertToTransferRequest(newScenarioTransfer(4, 500)))
 	for _, attempt := range []protocol.Operation{named, s.newLongTransfer(2, 500), funded} {
-		s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(attempt))
-		s.finalizeUntilLookup("200 final", attempt, s.debtor)
+		s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(attempt))
 	}
 }
 

@@ -150,20 +150,11 @@ type responseOptions struct {
 	// waitDeadline ends the wait for the decision of a reserved transfer. Zero: do not wait for it.
 	waitDeadline time.Time
 	omitMemos    bool
-	// ignoresLaterExpiry is client.Options.IgnoresLaterExpiry.
-	ignoresLaterExpiry bool
-	// replacesRejected is client.Options.ReplacesRejected.
-	replacesRejected bool
-	// defersAcknowledgment is client.Options.DefersAcknowledgment.
-	defersAcknowledgment bool
 }
 
 func parseResponseOptions(request *http.Request) (responseOptions, error) {
 	query := newQueryParser(request)
 	options := responseOptions{waitTimeout: defaultWaitTimeout, omitMemos: query.parseOmitMemos(request)}
-	options.ignoresLaterExpiry = request.Header.Get(client.IgnoreLaterExpiryHeader) == "true"
-	options.replacesRejected = request.Header.Get(client.ReplacesRejectedHeader) == "true"
-	options.defersAcknowledgment = request.Header.Get(client.DeferAcknowledgmentHeader) == "true"
 	if text := query.Get("timeout"); text != "" {
 		var err error
 		if options.waitTimeout, err = time.ParseDuration(text); err != nil || options.waitTimeout < 0 || options.waitTimeout > maxWaitTimeout {

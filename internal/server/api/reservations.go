@@ -71,6 +71,9 @@ func (s *server) describeStateAtHead(state outbox.State, omitMemo bool) (client.
 		status, description.Reason, description.ReasonDetail = receiptbuilder.DescribeDecision(reservation.Decision.Operation)
 		description.Status, description.DecisionPosition = client.Status(status), &reservation.Decision.Position
 		description.DecisionTime = s.Network.GetSlotTime(reservation.Decision.Slot)
+		if s.Store.GetHead().Configuration.IsVersion4() {
+			description.RetryID = receiptbuilder.DescribeRetryID(status, operation.ID)
+		}
 	}
 	if description.Status == client.StatusFinal {
 		if amount := s.Store.GetHead().Records.GetReturnedAmount(operation.Creditor, state.Position); amount > 0 {
@@ -78,6 +81,15 @@ func (s *server) describeStateAtHead(state outbox.State, omitMemo bool) (client.
 		}
 	}
 	return description, nil
+}
+
+// mayBePaid reports whether state is final, or a reservation that has not been released.
+func (s *server) mayBePaid(state outbox.State) bool {
+	if state.Status != outbox.StatusReserved {
+		return state.Status == outbox.StatusFinal
+	}
+	reservation, _ := s.Store.FindDecision(state.Operation, state.Position) // The description of state reports an error.
+	return reservation.Decision == nil || reservation.Decision.Operation.Kind == protocol.KindAcceptance
 }
 
 // checkLedgerContinues returns a 410 for reserved, which is open, on the node of a removed member, whose ledger has ended.

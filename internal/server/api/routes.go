@@ -44,7 +44,7 @@ var (
 )
 
 func (s *server) listRoutes() []route {
-	return slices.Concat(
+	return s.addMinLedgerSize(slices.Concat(
 		withScope(client.ScopeSubmit, s.listSubmissionRoutes()...),
 		withScope(client.ScopeSubmit, s.listAcceptanceRoutes()...),
 		withScope(client.ScopeSubmit, s.listBulkRoutes()...),
@@ -57,7 +57,7 @@ func (s *server) listRoutes() []route {
 		s.listMessageRoutes(),
 		s.listOperatorRoutes(),
 		s.listTokenRoutes(),
-	)
+	))
 }
 
 func newSubmissionRoute(id, path, summary string, handle handlerFunc, request, response any) route {
@@ -72,6 +72,8 @@ func (s *server) listSubmissionRoutes() []route {
 			handle: s.submitBatch, request: client.SignedBatch{}, response: client.Results{}, parameters: append([]queryParameter{
 				{"not_sent_before", huma.TypeString, "An RFC 3339 time before which no ID of the batch was sent. A node that lacks older IDs of the batch's member requires it."},
 			}, responseParameters...)},
+		newSubmissionRoute("cancelOperation", "/v1/cancellations", "Make an ID of this node's member unpaid forever, unless it has an outcome already",
+			s.cancelOperation, client.CancellationRequest{}, client.Operation{}),
 		newSubmissionRoute("openAccount", "/v1/accounts", "Open an account",
 			s.openAccount, client.OpenAccountRequest{}, client.Operation{}),
 		newSubmissionRoute("issueMoney", "/v1/issuances", "Issue money within this member's cap",
@@ -90,12 +92,12 @@ func (s *server) listLedgerRoutes() []route {
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
 			responseHeaders: []headerField{{"Transfer-Status", huma.TypeString, "With format=pacs.008: `final` or `reserved`."}},
 			handle:          s.getTransfer, response: client.Operation{}, textMediaType: xmlContentType[0],
-			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}, retryOfParameter}, responseParameters...)},
+			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}}, responseParameters...)},
 		{id: "filterKnownIDs", method: http.MethodGet, path: "/v1/transfers/known", summary: "Remove from a list of the member's IDs those whose look-up gives 404",
 			handle: s.filterKnownIDs, requiredParameter: "ids", parameters: []queryParameter{{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."}}, response: client.IDList{}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, response: receiptbuilder.Document{}, parameters: append([]queryParameter{
-				{"position", huma.TypeInteger, "Selects the entry if the ID has several. The default is the latest."}, retryOfParameter,
+				{"position", huma.TypeInteger, "Selects an entry of an ID that was retried before protocol version 4. The default is its outcome."},
 			}, responseParameters...)},
 		{id: "readAcceptedOffers", method: http.MethodGet, path: "/v1/exchanges/counter-legs", summary: "List the offers whose counter leg this node has signed",
 			handle: s.readAcceptedOffers, class: classHistory, response: client.OfferPage{}, parameters: []queryParameter{

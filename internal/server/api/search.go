@@ -40,25 +40,35 @@ func NewReferenceFactory(self protocol.MemberIndex, memoKeys [][32]byte) func(*p
 	}
 }
 
-// listReferences gives an expiry marker the EndToEndId of its attempt.
+// listReferences gives an expiry marker or a cancellation the references of its attempt, and a retry its payment's UETR.
 func listReferences(keyring *memo.Keyring, operation *protocol.Operation) []string {
-	references := []string{formatIDReference(operation.ID)}
-	if reference := readEndToEndReference(keyring, cmp.Or(operation.DecodeExpiredAttempt(), operation)); reference != "" {
-		references = append(references, reference)
+	references, attempt := []string{formatIDReference(operation.ID)}, cmp.Or(operation.DecodeExpiredAttempt(), operation.GetAttempt())
+	endToEndID, uetr := readMemoReferences(keyring, attempt)
+	if endToEndID != "" {
+		references = append(references, endToEndID)
+	}
+	if id, isID := parseIDReference(uetr); isID && id != attempt.ID && formatIDReference(id) != endToEndID && protocol.IsInRetryChain(id, attempt.ID) {
+		references = append(references, formatIDReference(id))
 	}
 	return references
 }
 
-// readEndToEndReference returns the normalized EndToEndId in the memo of operation, or "".
-func readEndToEndReference(keyring *memo.Keyring, operation *protocol.Operation) string {
+// readMemoReferences returns the normalized EndToEndId and the UETR in the memo of operation, or "".
+func readMemoReferences(keyring *memo.Keyring, operation *protocol.Operation) (endToEndID, uetr string) {
 	if !keyring.HasPrefix(operation, iso20022.MemoPrefix) {
-		return ""
+		return "", ""
 	}
-	plaintext, _ := keyring.Open(operation) // An unreadable memo has no EndToEndId.
-	if reference := normalizeReference(iso20022.FindEndToEndID(plaintext)); reference != iso20022.NotProvided {
-		return reference
+	plaintext, _ := keyring.Open(operation) // An unreadable memo has neither.
+	endToEndID, uetr = iso20022.FindIdentifiers(plaintext)
+	if endToEndID = normalizeReference(endToEndID); endToEndID == iso20022.NotProvided {
+		endToEndID = ""
 	}
-	return ""
+	return endToEndID, uetr
+}
+
+func readEndToEndReference(keyring *memo.Keyring, operation *protocol.Operation) string {
+	endToEndID, _ := readMemoReferences(keyring, operation)
+	return endToEndID
 }
 
 // formatIDReference starts with a byte that no UTF-8 text has.
@@ -104,7 +114,7 @@ func (s *server) searchTransfers(writer http.ResponseWriter, request *http.Reque
 	return s.writePage(writer, request, query.Limit, func(bool) (any, error) {
 		page, err := s.readSearchPage(request.Context(), query, cursor, omitMemos, nil)
 		if scopeErr != nil { // An EndToEndId can have the form of an ID.
-			page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
+			page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return !iso20022.IsUETROf(id.String(), transfer.ID) })
 		}
 		return &page, err
 	})
@@ -142,7 +152,7 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		return page, err
 	}
 	var states []outbox.State
-	cache, listedKeys := lastEntries{}, map[protocol.OperationKey]bool{}
+	cache, listedKeys := idStates{}, map[protocol.OperationKey]bool{}
 	if cursor != nil { // The first page has those.
 		for _, state := range unindexed {
 			listedKeys[state.Operation.GetKey()] = true
@@ -150,13 +160,16 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		unindexed = nil
 	}
 	for _, entry := range found.Entries {
-		if query.Debtor != "" && entry.Operation.Member != debtor {
+		isMarkerID := entry.Operation.Kind == protocol.KindExpiryMarker && reference == formatIDReference(entry.Operation.ID)
+		if isMarkerID || (query.Debtor != "" && entry.Operation.Member != debtor) {
 			continue
 		}
-		row, hasRow, err := s.resolveSearchRow(entry, reference, found.Head.Checkpoint.LedgerSize, cache)
+		row, hasRow, err := s.resolveRow(entry, cache)
 		if err != nil {
 			return page, err
 		}
+		// A creditor's history lacks the marker of an expired retry.
+		hasRow = hasRow || (entry.Operation.Member != s.Self && row.Status == outbox.StatusExpired && row.Operation.GetPredecessor() == entry.ConvertToPredecessor())
 		if isUnpaid := entry.Outcome.IsRejection() || row.Status == outbox.StatusExpired; hasRow && (!isUnpaid || !listedKeys[row.Operation.GetKey()]) {
 			states, listedKeys[row.Operation.GetKey()] = append(states, row), true
 		}
@@ -173,18 +186,4 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		return s.readSearchPage(ctx, query, cursor, omitMemos, filter)
 	}
 	return page, err
-}
-
-// resolveSearchRow is resolveRow if reference is the ID of entry. Otherwise it is resolvePaymentRow, except that a marker
-// stands for its attempt, while that is the latest one of its ID.
-func (s *server) resolveSearchRow(entry ledger.Entry, reference string, ledgerSize uint64, cache lastEntries) (row outbox.State, hasRow bool, _ error) {
-	if reference == formatIDReference(entry.Operation.ID) {
-		return s.resolveRow(entry, ledgerSize, cache)
-	}
-	attempt := entry.Operation.DecodeExpiredAttempt()
-	if attempt == nil {
-		return s.resolvePaymentRow(entry, ledgerSize, cache)
-	}
-	row, err := s.findState(attempt.GetKey())
-	return row, err == nil && row.Status == outbox.StatusExpired && row.Marker == protocol.NewPredecessor(entry.Position), err
 }

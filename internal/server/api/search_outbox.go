@@ -110,7 +110,8 @@ func (s *server) findUnindexedStates(reference string, debtor protocol.MemberInd
 		}
 		ids = append(ids, outboxIDs...)
 	}
-	for index, id := range ids {
+	for index := 0; index < len(ids); index++ {
+		id := ids[index]
 		key := protocol.OperationKey{Member: debtor, ID: id}
 		state, err := s.findState(key)
 		isFound := err == nil
@@ -120,11 +121,16 @@ func (s *server) findUnindexedStates(reference string, debtor protocol.MemberInd
 		if s.isOwnOutcomeUndetermined(key, err) || errors.Is(err, outbox.ErrInterrupted) {
 			return nil, err
 		}
+		isInChain := isID && protocol.IsInRetryChain(statedID, id)
+		if isFound && isInChain && state.IsPermanent && !s.mayBePaid(state) {
+			ids = append(ids, protocol.DeriveRetryID(id))
+		}
 		if !isFound || slices.Contains(ids[:index], id) || (state.Status.IsTerminal() && state.Status != outbox.StatusExpired) || !memberhistory.IsParty(s.Self, state.Operation) {
 			continue
 		}
 		// A later attempt of an expired ID can have another EndToEndId.
-		if (isID && id == statedID) || readEndToEndReference(s.Keyring, state.Operation) == reference {
+		endToEndID, uetr := readMemoReferences(s.Keyring, state.Operation)
+		if (isID && id == statedID) || endToEndID == reference || (isInChain && normalizeReference(uetr) == reference) {
 			states = append(states, state)
 		}
 	}

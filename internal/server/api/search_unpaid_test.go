@@ -50,11 +50,12 @@ func TestSearchByEndToEndIDFindsPendingAndExpiredTransfers(t *testing.T) {
 	finalizeUntil(client.StatusExpired, unpaid)
 	requireSearchStatuses(t, "expired final", debtor)
 
+	unpaid.ID = must(debtor.Client.GetTransfer(t.Context(), remitter, unpaid.ID, client.Options{})).RetryID
 	unpaid.ExpiresAt = ledger.GetTime().Add(30 * time.Minute)
 	must(debtor.Client.SubmitTransfer(t.Context(), unpaid, client.Options{}))
-	requireSearchStatuses(t, "pending final", debtor)
+	requireSearchStatuses(t, "pending expired final", debtor)
 	finalizeUntil(client.StatusFinal, unpaid)
-	requireSearchStatuses(t, "final final", debtor)
+	requireSearchStatuses(t, "final expired final", debtor)
 }
 
 func TestRecallOfAnUnpaidTransferDoesNotTakeAnEarlierOne(t *testing.T) {

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -23,8 +22,7 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 		tokenErr = nil // No other node could decide, and every incoming payment would time out.
 	}
 	submitOptions := outbox.SubmitOptions{Refusal: cmp.Or(refusal, tokenErr), LimitDefaultExpiry: s.limitDefaultExpiry}
-	submitOptions.IgnoresLaterExpiry, submitOptions.ReplacesRejected = options.ignoresLaterExpiry, options.replacesRejected
-	submitOptions.DefersAcknowledgment, submitOptions.RequiresFirstReturn = options.defersAcknowledgment, s.lacksReturnID
+	submitOptions.RequiresFirstReturn = s.lacksReturnID
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
 	}
@@ -42,28 +40,17 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 		return submitOptions
 	}
 	var denial error
-	submitOptions.Authorize = func(attempts ...outbox.Attempt) (any, error) {
-		err := authorizeAttempts(token, spending, attempts)
+	submitOptions.Authorize = func(indexes ...int) error {
+		err := authorizeAttempts(spending, indexes)
 		denial = cmp.Or(denial, err)
-		return token, err
+		return err
 	}
 	submitOptions.EndAdmission = func() { s.endSpending(request, spending, denial) }
 	return submitOptions
 }
 
-// authorizeAttempts skips only the charge, and only for an extension of an attempt for which token was charged.
-func authorizeAttempts(token *tokenstore.Token, spending *tokenstore.Spending, attempts []outbox.Attempt) error {
-	indexes, hasExtension := make([]int, len(attempts)), false
-	for attemptIndex, attempt := range attempts {
-		indexes[attemptIndex], hasExtension = attempt.Index, hasExtension || attempt.IsExtension
-		if attempt.Submitter == token {
-			spending.MarkCharged(attempt.Index)
-		}
-	}
+func authorizeAttempts(spending *tokenstore.Spending, indexes []int) error {
 	err := spending.AuthorizePayments(indexes...)
-	if err != nil && hasExtension {
-		return fmt.Errorf("%w; the earlier attempt stays pending until its own expires_at, and can still pay", err)
-	}
 	if errors.Is(err, tokenstore.ErrApprovalRequired) {
 		return fmt.Errorf("%w; %w", err, outbox.ErrPostponedRow)
 	}
@@ -84,10 +71,6 @@ func (s *server) endSpending(request *http.Request, spending *tokenstore.Spendin
 func (s *server) describePayment(operation *protocol.Operation) tokenstore.Payment {
 	memberEffect, _ := operation.Kind.GetEffects()
 	if operation.Member != s.Self || (memberEffect != protocol.EffectDebit && operation.Kind != protocol.KindIssue) {
-		return tokenstore.Payment{}
-	}
-	// The tombstone of a payment file takes nothing. A larger amount could be reserved.
-	if operation.Kind == protocol.KindTransfer && operation.Amount == 1 && operation.Creditor == s.Self && bytes.Equal(operation.DebitAccount, operation.CreditAccount) {
 		return tokenstore.Payment{}
 	}
 	return tokenstore.Payment{Amount: operation.Amount, Currency: operation.Currency, Operation: operation, EncodeContent: s.encodeContent}

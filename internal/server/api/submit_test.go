@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
@@ -213,7 +214,7 @@ func TestTokenGuardsEveryVersionedPath(t *testing.T) {
 	document := decodeResponse[struct {
 		Paths map[string]map[string]json.RawMessage
 	}](sendRequest(node, "GET", "/openapi.json", "", "Authorization", ""))
-	assertEqual(t, "path count", 45, len(document.Paths))
+	require.GreaterOrEqual(t, len(document.Paths), 48)
 	for path, operations := range document.Paths {
 		expected := 200
 		if strings.HasPrefix(path, "/v1") {

@@ -190,7 +190,7 @@ func (l *transferListing) readHistory() error {
 	if page.NextCursor != nil {
 		l.nextCursor = strconv.FormatUint(*page.NextCursor, 10)
 	}
-	cache := lastEntries{}
+	cache := idStates{}
 	for _, entry := range page.Entries {
 		if err := l.addHistoryEntry(entry, cache); err != nil {
 			if len(l.states) == 0 {

@@ -27,7 +27,7 @@ func TestMarkerBlocksNoPayment(t *testing.T) {
 	s.finalizeUntilLookup("200 final", transfer, s.debtor)
 	s.requireLookup("200 final", transfer, s.creditor, s.archive)
 	s.requireLookup("200 expired", expired, s.debtor, s.archive)
-	s.requireResponse("422 id", s.debtor, "/v1/transfers", convertToTransferRequest(s.newLongTransferWithID(expired.ID)))
+	s.requireResponse("200 expired", s.debtor, "/v1/transfers", convertToTransferRequest(s.newLongTransferWithID(expired.ID)))
 }
 
 func (s *idScenario) newLongTransferWithID(id protocol.OperationID) protocol.Operation {

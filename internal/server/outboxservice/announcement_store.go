@@ -46,7 +46,7 @@ func (s *Service) runConfirmer() error {
 				}
 			}
 			for _, message := range messages {
-				s.config.Send(protocol.NewEnvelope(message.sender, &announcementMessage{messageType: TypeConfirmation, sequence: message.sequence}))
+				s.config.Send(protocol.NewEnvelope(message.sender, &confirmationMessage{sequence: message.sequence}))
 			}
 		}
 	}
@@ -56,7 +56,7 @@ func (s *Service) getFinalTimeMs() int64 {
 	return s.config.Network.GetSlotTimeMs(s.config.Store.GetHead().Checkpoint.Slot)
 }
 
-// restoreAnnouncements gives the machine the stored announcements, and sets firstAnnouncementTimeMs.
+// restoreAnnouncements gives the machine the stored announcements, and the time from which on it has them all.
 func (s *Service) restoreAnnouncements() error {
 	stored, err := s.expiries.readAnnouncements(s.getFinalTimeMs())
 	if err != nil {
@@ -68,7 +68,7 @@ func (s *Service) restoreAnnouncements() error {
 		joinTimeMs = s.config.GetTime().UnixMilli()
 	}
 	joinTimeMs, err = s.expiries.updateJoinTime(joinTimeMs)
-	s.firstAnnouncementTimeMs = max(joinTimeMs, s.lostOffersTimeMs-s.config.Network.Timing.MaxLifetimeMs)
+	s.machine.SetFirstAnnouncementTime(max(joinTimeMs, s.lostOffersTimeMs-s.config.Network.Timing.MaxLifetimeMs))
 	return err
 }
 

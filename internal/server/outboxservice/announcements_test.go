@@ -1,187 +1,114 @@
 package outboxservice
 
 import (
-	"context"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// connectSecondary adds a second node of member 0 to which the first announces. Its messages take delay, or are lost while isCutOff is set.
-func (c *cluster) connectSecondary(delay time.Duration, isCutOff *atomic.Bool) *fixture {
-	c.addNode(0)
-	nodes := []*fixture{c.nodes[0], c.nodes[len(c.nodes)-1]}
-	opened := make(chan struct{})
-	for index, node := range nodes {
-		require.NoError(c.t, node.stopService())
-		sendBatches := node.config.Send
-		node.config.ListOtherNodes = func() []protocol.MemberIndex { return []protocol.MemberIndex{protocol.MemberIndex(1 - index)} }
-		node.config.Send = func(envelope protocol.Envelope) {
-			if message := envelope.Message; message.GetType().GetRange() != protocol.FirstOutboxMessageType {
-				sendBatches(envelope)
-			} else if !isCutOff.Load() {
-				time.AfterFunc(delay, func() {
-					<-opened
-					if err := nodes[1-index].HandleFrame(protocol.MemberIndex(index), message.GetType(), message.AppendTo(nil)); err != nil {
-						c.t.Error(err)
-					}
-				})
-			}
-		}
-		node.openService()
-	}
-	close(opened)
-	c.commitBlock(nil)
-	return nodes[1]
+// runBesideRelease030 runs test on protocol version 3, at a node whose member has another one that announces retries.
+func runBesideRelease030(t *testing.T, test func(t *testing.T, c *cluster, node *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		founding := protocoltest.NewVersion3Fixture(4, 4, 4)
+		members := &founding.Genesis.Configuration.Members
+		*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1",
+			protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey()))
+		c := newClusterFrom(t, founding)
+		c.commitBlock(nil)
+		test(t, c, c.nodes[0])
+	})
 }
 
-// commitRejection returns the retry of a transfer that lacked funds.
+// commitRejection returns the retry, under the same ID, of a transfer that lacked funds.
 func (c *cluster) commitRejection(number uint64) protocol.Operation {
-	retry := newTransfer(number, 5, 0)
+	retry := newTransfer(number, 5, c.getLedgerTimeMs()+10*clusterBlockMs)
 	retry.SetPredecessor(protocol.NewPredecessor(c.commitBlock([]*protocol.Batch{c.chain.SignBatch(newTransfer(number, 1<<40, 0))}).FirstPosition))
 	return retry
 }
 
-func TestNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
-		secondary := c.connectSecondary(50*time.Millisecond, new(atomic.Bool))
-		expired := newTransfer(1, 5, c.getLedgerTimeMs()+1)
-		primary.submitOperations(expired)
-		c.commitUntilExpired(secondary, expired)
-		retry, signed := c.commitRejection(2), c.commitRejection(3)
-		retry.ExpiresAtMs, signed.ExpiresAtMs = c.getLedgerTimeMs()+60_000, c.getLedgerTimeMs()+60_000
-		requireResults(t, secondary.lookUpOperation(retry), outbox.StatusRejected)
-		requireResults(t, append(primary.submitOperations(newTransfer(1, 5, retry.ExpiresAtMs), retry), primary.submitSigned(signed)...), outbox.StatusPending, outbox.StatusPending, outbox.StatusPending)
-		firstAttempts := []protocol.Operation{expired, newTransfer(2, 1<<40, 0), newTransfer(3, 1<<40, 0)}
-		for _, first := range firstAttempts {
-			requireResults(t, append(secondary.lookUpOperation(first), secondary.submitOperations(first)...), outbox.ErrUndetermined, outbox.ErrUndetermined)
-		}
-		requireResults(t, secondary.submitOperations(retry), outbox.StatusPending)
-		c.commitAllBatches(3)
-		for _, first := range firstAttempts {
-			requireResults(t, secondary.lookUpOperation(first), outbox.StatusFinal)
-		}
+// announceRetry sends the message of release 0.3.0, and returns once the node has confirmed it.
+func (f *fixture) announceRetry(retry protocol.Operation) {
+	const sequence, surplusCount = 7, 0
+	list := []outbox.Announcement{{ID: retry.ID, Predecessor: retry.GetPredecessor(), ExpiresAtMs: retry.ExpiresAtMs}}
+	require.NoError(f.t, f.HandleFrame(4, TypeAnnouncements, append(codec.AppendList([]byte{sequence}, list, appendAnnouncement), surplusCount)))
+	require.Equal(f.t, []byte{sequence, 0, 0}, receiveValue(f.t, f.confirmations).AppendTo(nil))
+}
+
+func TestConfirmedAnnouncementSurvivesAPowerLoss(t *testing.T) {
+	runBesideRelease030(t, func(t *testing.T, c *cluster, node *fixture) {
+		retry, unsent := c.commitRejection(1), c.commitRejection(2)
+		node.announceRetry(retry)
+		node.restartAfterPowerLoss()
+		c.commitBlock(nil)
+		requireResults(t, append(node.lookUpOperation(retry), node.lookUpOperation(unsent)...), outbox.ErrAnnounced, outbox.StatusRejected)
+		requireResults(t, node.submitOperations(newTransfer(1, 1<<40, 0), retry), outbox.ErrAnnounced, outbox.ErrAnnounced)
 	})
 }
 
 func TestAnnouncementEndsWithItsAttempt(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
-		secondary := c.connectSecondary(time.Millisecond, new(atomic.Bool))
+	runBesideRelease030(t, func(t *testing.T, c *cluster, node *fixture) {
 		rejected, lost := c.commitRejection(1), c.commitRejection(2)
 		rejected.Amount = 1 << 40
-		primary.submitOperations(rejected)
-		c.commitAllBatches(2)
-		requireResults(t, secondary.lookUpOperation(rejected), outbox.StatusRejected)
-		primary.submitOperations(lost)
-		primary.isSyncing.Store(true)
-		requireResults(t, secondary.lookUpOperation(lost), outbox.ErrUndetermined)
-		for range clusterLifetimeMs/clusterBlockMs + 1 {
+		node.announceRetry(rejected)
+		node.announceRetry(lost)
+		c.commitBlock([]*protocol.Batch{c.chain.SignBatch(rejected)})
+		requireResults(t, append(node.lookUpOperation(rejected), node.lookUpOperation(lost)...), outbox.StatusRejected, outbox.ErrAnnounced)
+		for c.getLedgerTimeMs() <= lost.ExpiresAtMs {
 			c.commitBlock(nil)
 		}
-		requireResults(t, secondary.lookUpOperation(lost), outbox.StatusRejected)
+		requireResults(t, node.lookUpOperation(lost), outbox.StatusRejected)
 	})
 }
 
-func TestRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome(t *testing.T) {
-	submitFunctions := map[string]func(*fixture, protocol.Operation) outbox.Result{
-		"ordered": func(node *fixture, retry protocol.Operation) outbox.Result { return node.submitOperations(retry)[0] },
-		"signed":  func(node *fixture, retry protocol.Operation) outbox.Result { return node.submitSigned(retry)[0] },
-		"concurrent": func(node *fixture, retry protocol.Operation) (result outbox.Result) {
-			node.SubmitConcurrently(context.Background(), []protocol.Operation{retry}, outbox.SubmitOptions{}, func(_ int, reported outbox.Result) { result = reported }, func() {})
-			return result
-		},
-	}
-	for name, submit := range submitFunctions {
-		t.Run(name, func(t *testing.T) {
-			runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
-				var isCutOff atomic.Bool
-				secondary, retry := c.connectSecondary(time.Millisecond, &isCutOff), c.commitRejection(1)
-				retry.ExpiresAtMs = c.getLedgerTimeMs() + 60_000
-				isCutOff.Store(true)
-				startTime, results := time.Now(), make(chan outbox.Result, 1)
-				go func() { results <- submit(primary, retry) }()
-				for deadline := time.Now().Add(testTimeout); len(results) == 0; requireBeforeDeadline(t, deadline) {
-					c.commitBlock(c.collectBatches(), secondary)
-					synctest.Wait()
-				}
-				requireResults(t, append(secondary.lookUpOperation(retry), secondary.submitOperations(newTransfer(1, 1<<40, 0))...), outbox.ErrUndetermined, outbox.ErrUndetermined)
-				requireResults(t, []outbox.Result{<-results}, outbox.StatusFinal)
-				require.Less(t, time.Since(startTime), 10*time.Second)
-			})
-		})
-	}
-}
-
-func TestUnreachableNodeBlocksNoReportAndDelaysNoFirstAttempt(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
-		const delay = 100 * time.Millisecond
-		var isCutOff atomic.Bool
-		isCutOff.Store(true)
-		c.connectSecondary(delay, &isCutOff)
-		retry, startTime := c.commitRejection(1), time.Now()
-		requireResults(t, append(primary.lookUpOperation(retry), primary.submitOperations(newTransfer(2, 5, 0))...), outbox.StatusRejected, outbox.StatusPending)
-		require.Less(t, time.Since(startTime), delay)
-		isCutOff.Store(false)
-		for range 3 {
+func TestNodeThatLostItsAnnouncementsWaitsForTheLifetime(t *testing.T) {
+	runBesideRelease030(t, func(t *testing.T, c *cluster, node *fixture) {
+		earlier := c.commitRejection(1)
+		c.commitBlock(nil)
+		require.NoError(t, node.stopService())
+		node.config.FS = vfs.NewCrashableMem()
+		node.openService()
+		later := c.commitRejection(2)
+		requireResults(t, append(node.lookUpOperation(earlier), node.lookUpOperation(later)...), outbox.ErrNotCurrent, outbox.StatusRejected)
+		for endMs := node.lostOffersTimeMs; c.getLedgerTimeMs() <= endMs; {
 			c.commitBlock(nil)
 		}
-		startTime = time.Now()
-		requireResults(t, primary.submitOperations(retry), outbox.StatusPending)
-		require.InDelta(t, 2*delay, time.Since(startTime), float64(delay/2))
+		requireResults(t, node.lookUpOperation(earlier), outbox.StatusRejected)
 	})
 }
 
-func TestNodeInContactReportsAnUnpaidOutcomeAtAnyCurrentCheckpoint(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, _ *fixture) {
-		secondary := c.connectSecondary(time.Millisecond, new(atomic.Bool))
-		for startTime := time.Now(); time.Since(startTime) < minContactDuration; {
-			c.commitBlock(nil)
-		}
+func TestNodeReportsNoRejectionOnceAnUnannouncedRetryMayBeAcknowledged(t *testing.T) {
+	runBesideRelease030(t, func(t *testing.T, c *cluster, node *fixture) {
 		retry := c.commitRejection(1)
-		time.Sleep(acknowledgmentDelay)
-		requireResults(t, secondary.lookUpOperation(retry), outbox.StatusRejected)
+		time.Sleep(5 * time.Second)
+		requireResults(t, node.lookUpOperation(retry), outbox.StatusRejected)
+		time.Sleep(time.Millisecond)
+		requireResults(t, append(node.lookUpOperation(retry), node.submitOperations(newTransfer(1, 1<<40, 0))...), outbox.ErrNotCurrent, outbox.ErrNotCurrent)
 	})
 }
 
-func TestNodeThatWasCutOffLearnsOfAPendingRetry(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
-		var isCutOff atomic.Bool
-		secondary, retry := c.connectSecondary(time.Millisecond, &isCutOff), c.commitRejection(1)
-		retry.ExpiresAtMs = c.getLedgerTimeMs() + 60_000
-		isCutOff.Store(true)
-		requireResults(t, primary.submitOperations(retry), outbox.ErrInterrupted)
-		isCutOff.Store(false)
-		time.Sleep(2 * announcementInterval)
-		requireResults(t, secondary.lookUpOperation(retry), outbox.ErrAnnounced)
+func TestRetryOfAnotherNodeIsReportedOnceEveryCurrentCheckpointHasIt(t *testing.T) {
+	runBesideRelease030(t, func(t *testing.T, c *cluster, node *fixture) {
+		retry := c.commitRejection(1)
+		requireResults(t, append(node.submitOperations(retry), node.submitSigned(retry)...), outbox.ErrAwaitsVersion4, outbox.ErrAwaitsVersion4)
+		c.commitBlock([]*protocol.Batch{c.chain.SignBatch(retry)})
+		requireResults(t, node.submitOperations(retry), outbox.ErrAnnounced)
+		time.Sleep(protocol.MaxFinalityLag + time.Second)
+		requireResults(t, node.submitOperations(retry), outbox.StatusFinal)
 	})
 }
 
-func TestRepeatWaitsForTheTentativeRetryOfAnotherNode(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		retry, first := c.commitRejection(1), newTransfer(1, 5, 0)
-		batch, head := c.chain.SignBatch(retry), c.ledger.head.Checkpoint
-		diff, err := c.chain.Executor.Execute(head.Block, []*protocol.Block{c.chain.BuildBlock(head.Block, head.Slot+1, batch)})
-		require.NoError(t, err)
-		own.runStep(func() {
-			own.machine.AddAnnouncements([]outbox.Announcement{{ID: retry.ID, Predecessor: retry.GetPredecessor(), ExpiresAtMs: batch.Operations[0].ExpiresAtMs}})
-		})
-		own.HandleTentativeChain([]*ledger.Diff{diff})
-		startTime := time.Now()
-		requireResults(t, own.Submit(t.Context(), []protocol.Operation{first}, outbox.SubmitOptions{WaitTimeout: time.Second}), outbox.StatusTentative)
-		require.Equal(t, time.Second, time.Since(startTime))
-
-		options, results := outbox.SubmitOptions{WaitTimeout: time.Minute}, make(chan outbox.Result, 2)
-		go func() { results <- own.Submit(t.Context(), []protocol.Operation{first}, options)[0] }()
-		go own.SubmitConcurrently(t.Context(), []protocol.Operation{first}, options, func(_ int, result outbox.Result) { results <- result }, func() {})
-		synctest.Wait()
-		c.commitBlock([]*protocol.Batch{batch})
-		requireResults(t, []outbox.Result{receiveValue(t, results), receiveValue(t, results)}, outbox.StatusFinal, outbox.StatusFinal)
-	})
+func selectVersion3(config *Config) {
+	genesis := *config.Network.Genesis
+	genesis.Configuration.ProtocolVersion = protocol.Version3
+	config.Network = protocol.NewNetwork(&genesis)
+	config.Store.(*fixture).head = ledger.NewGenesisSummary(config.Network, nil)
 }

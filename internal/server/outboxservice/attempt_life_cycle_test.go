@@ -60,38 +60,6 @@ func TestExpiryIsPermanentlyInvalidOnlyIfNoNodeCanPayIt(t *testing.T) {
 	})
 }
 
-func TestExtensionIsNotAcknowledgedWhileItsMarkerIsInTransit(t *testing.T) {
-	for _, member := range []protocol.MemberIndex{0, 1} {
-		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-			c.commitBlock(nil)
-			node := c.nodes[member]
-			first, extension := newTransfer(1, 5, c.getLedgerTimeMs()+1), newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
-			requireResults(t, node.submitSigned(first), outbox.StatusPending)
-			c.commitBlock(nil)
-			requireResults(t, node.submitSigned(extension), outbox.ErrUndetermined)
-			if node == own {
-				requireResults(t, own.submitOperations(extension), outbox.ErrUndetermined)
-			}
-			c.commitUntilExpired(own, first)
-			requireResults(t, own.submitOperations(extension), outbox.StatusPending)
-			c.commitAllBatches(3)
-			requireResults(t, own.lookUpOperation(first), outbox.StatusFinal)
-		})
-	}
-}
-
-func TestRelayTakesAnExtensionWhileTheDebtorDoesNotRespond(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.commitBlock(nil)
-		own.isSyncing.Store(true)
-		requireResults(t, c.nodes[1].submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+1)), outbox.StatusPending)
-		for range outbox.ForwardIntervalMs/clusterBlockMs + 2 {
-			c.commitBlock(nil)
-		}
-		requireResults(t, c.nodes[1].submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+60_000)), outbox.StatusPending)
-	})
-}
-
 func TestForwardedMarkerGetsNoMarker(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
 		transfer := newTransfer(1, 5, c.getLedgerTimeMs())
@@ -100,17 +68,6 @@ func TestForwardedMarkerGetsNoMarker(t *testing.T) {
 		own.HandleBatches(1, []*protocol.Batch{stale})
 		c.commitAllBatches(5)
 		require.Zero(t, c.ledger.head.Checkpoint.LedgerSize)
-	})
-}
-
-func TestExtensionOfAClientSignedAttemptIsSentAfterARestart(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		extension := newTransfer(1, 5, c.getLedgerTimeMs()+60_000)
-		own.submitSigned(newTransfer(1, 5, c.getLedgerTimeMs()+1))
-		requireResults(t, own.submitOperations(extension), outbox.StatusPending)
-		own.restartAfterPowerLoss()
-		c.commitAllBatches(3)
-		requireResults(t, own.lookUpOperation(extension), outbox.StatusFinal)
 	})
 }
 

@@ -34,8 +34,9 @@ type cluster struct {
 	inTransit []*protocol.Batch
 }
 
-func newCluster(t *testing.T) *cluster {
-	founding := protocoltest.NewFixture(4, 4, 4)
+func newCluster(t *testing.T) *cluster { return newClusterFrom(t, protocoltest.NewFixture(4, 4, 4)) }
+
+func newClusterFrom(t *testing.T, founding *protocoltest.Fixture) *cluster {
 	genesis := founding.Genesis
 	genesis.StartTime, genesis.Timing.SlotMs = time.Now().Truncate(time.Second), 20
 	genesis.Timing.DuplicateWindowMs, genesis.Configuration.Parameters.DefaultLifetimeMs = clusterWindowBlockCount*clusterBlockMs, clusterLifetimeMs

@@ -11,30 +11,7 @@ import (
 // SubmitConcurrently equals one concurrent Submit for each operation. It passes each result to report once that
 // Submit would return, and calls flush before each wait.
 func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions, report func(index int, result outbox.Result), flush func()) {
-	var indexes []int
-	var delayed []outbox.Result
-	start := s.startRequest()
-	start.replacesRejected, start.defersAcknowledgment = options.ReplacesRejected, options.DefersAcknowledgment
 	s.refusePaidIDs(ctx, operations, &options)
-	s.submitUnconfirmed(ctx, operations, options, func(index int, result outbox.Result) {
-		if s.needsDelay(&result, start) || s.checkMissedAnnouncements(result.State, start) != nil {
-			indexes, delayed = append(indexes, index), append(delayed, result)
-		} else {
-			report(index, result)
-		}
-	}, flush)
-	if len(delayed) == 0 {
-		return
-	}
-	flush()
-	s.confirmResults(ctx, delayed, start, options.WaitTimeout)
-	for offset, result := range delayed {
-		report(indexes[offset], result)
-	}
-}
-
-// submitUnconfirmed is SubmitConcurrently without confirmResults.
-func (s *Service) submitUnconfirmed(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions, report func(index int, result outbox.Result), flush func()) {
 	waitCtx, cancel := context.WithTimeout(ctx, options.WaitTimeout)
 	defer cancel()
 	results, synced := s.admitOperations(operations, options, false)

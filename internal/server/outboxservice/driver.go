@@ -76,7 +76,6 @@ func (s *Service) runWriter() error {
 			if err != nil {
 				return fmt.Errorf("write the outbox: %w", err)
 			}
-			s.announceAttempts(write)
 			s.runStep(func() { s.machine.CompleteWrite(location.Segment) })
 		}
 	}

@@ -52,7 +52,7 @@ func TestExpiredIDGetsNoDefaultExpiryAfterLostDisk(t *testing.T) {
 	f.config.FS = vfs.NewMem()
 	f.startService()
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(2, 5, 0), newTransfer(1, 5, f.getExpiryMs(20))),
-		outbox.StatusExpired, outbox.StatusExpired, outbox.StatusPending, outbox.StatusPending)
+		outbox.StatusExpired, outbox.StatusExpired, outbox.StatusPending, outbox.StatusExpired)
 }
 
 func TestMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
@@ -104,7 +104,7 @@ func TestExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain(t *tes
 			c.commitBlock(c.collectBatches())
 		}
 		requireResults(t, own.waitForResults(results), outbox.StatusExpired)
-		requireResults(t, own.submitSigned(signedAgain), outbox.ErrInvalidPredecessor)
+		requireResults(t, own.submitSigned(signedAgain), outbox.StatusExpired)
 		requireResults(t, other.waitForResults(otherResults), outbox.StatusExpired)
 		diff := c.commitBlock([]*protocol.Batch{own.signBatch(signedAgain)})
 		if actual := diff.Outcomes[0]; actual != protocol.OutcomeDuplicate {

@@ -16,8 +16,8 @@ func (f *fixture) lookUpOperation(operation protocol.Operation) []outbox.Result 
 	return []outbox.Result{{State: state, Err: err}}
 }
 
-func TestSyncingNodeReportsNoExpiry(t *testing.T) {
-	f := newFixture(t)
+func TestSyncingNodeReportsNoExpiryBeforeVersion4(t *testing.T) {
+	f := newFixture(t, selectVersion3)
 	transfer := newTransfer(1, 5, f.getExpiryMs(10))
 	f.submitOperations(transfer)
 	f.commitBatches(11)
@@ -43,7 +43,7 @@ func TestOwnNodeConfirmsTheExpiryOfAClientSignedAttempt(t *testing.T) {
 	image := f.captureImage()
 	image.fs = vfs.NewCrashableMem()
 	f.restoreImage(image)
-	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.ErrNotCurrent)
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusExpired)
 	f.isSyncing.Store(false)
 	f.commitBatches(1)
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusExpired)

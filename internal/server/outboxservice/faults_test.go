@@ -183,13 +183,13 @@ func TestBlockedWriteOfAnOutcomeHoldsNoRequest(t *testing.T) {
 
 			responses := make(chan []outbox.Result, 1)
 			go func() {
-				extension := transfer
-				extension.ExpiresAtMs = f.getExpiryMs(5000)
+				repeat := transfer
+				repeat.ExpiresAtMs = f.getExpiryMs(5000)
 				waiting := outbox.SubmitOptions{WaitTimeout: time.Millisecond}
-				responses <- append(f.Submit(t.Context(), []protocol.Operation{protocoltest.NewTransfer(2, 0, 0, 5, 0)}, waiting), f.submitOperations(extension)...)
+				responses <- append(f.Submit(t.Context(), []protocol.Operation{protocoltest.NewTransfer(2, 0, 0, 5, 0)}, waiting), f.submitOperations(repeat)...)
 			}()
 			requireResults(t, receiveValue(t, responses), map[bool][]any{
-				false: {outbox.ErrUnauthorized, outbox.ErrExpiryInProgress}, true: {outbox.StatusPending, missing},
+				false: {outbox.ErrUnauthorized, outbox.StatusPending}, true: {outbox.StatusPending, missing},
 			}[isUnknown]...)
 			expiries, err := f.ReadExpiries(0, 10)
 			require.NoError(t, err)

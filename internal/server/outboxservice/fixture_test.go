@@ -27,11 +27,12 @@ const testTimeout = 30 * time.Second
 // Store and PeerView.
 type fixture struct {
 	*Service
-	t           testing.TB
-	config      Config
-	fs          *vfs.MemFS
-	sent        chan *protocol.Batch
-	stopService func() error
+	t             testing.TB
+	config        Config
+	fs            *vfs.MemFS
+	sent          chan *protocol.Batch
+	confirmations chan protocol.Message
+	stopService   func() error
 
 	// adjustResolution, unless nil, changes each result of ResolveID. Set it before the service runs.
 	adjustResolution func(*ledger.IDResolution)
@@ -73,7 +74,7 @@ func newFixture(t testing.TB, adjustments ...func(*Config)) *fixture {
 }
 
 func (f *fixture) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error) {
-	resolution := ledger.IDResolution{Key: key}
+	resolution := ledger.IDResolution{Key: key, IsPermanent: f.GetHead().Configuration.IsVersion4()}
 	for _, entryKey := range []protocol.OperationKey{key, key.ToggleExpiryMarker()} {
 		if entry, isFound, _ := f.FindEntry(entryKey); isFound {
 			resolution.AddEntry(entry)
@@ -120,7 +121,12 @@ func (f *fixture) GetAccount(_ protocol.MemberIndex, name []byte) (ledger.Accoun
 
 func (f *fixture) startService() {
 	sent := make(chan *protocol.Batch, 4096)
-	f.sent, f.config.Send = sent, func(envelope protocol.Envelope) {
+	confirmations := make(chan protocol.Message, 1)
+	f.sent, f.confirmations, f.config.Send = sent, confirmations, func(envelope protocol.Envelope) {
+		if envelope.Message.GetType() == TypeConfirmation {
+			confirmations <- envelope.Message
+			return
+		}
 		if query, isQuery := envelope.Message.(*paymentMessage); isQuery { // No creditor has the IDs.
 			f.paymentQueries.deliverReport(envelope.Recipients[0], paymentMessage{sequence: query.sequence})
 			return

@@ -1,8 +1,6 @@
 package outboxservice
 
 import (
-	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,22 +62,5 @@ func TestReplayingPeerNeitherFillsACommitNorDisplacesAnotherPeer(t *testing.T) {
 		taken := f.forwarded.TakeBatches()
 		require.Contains(t, taken, honest)
 		require.LessOrEqual(t, len(taken), 1+protocol.MaxBatchOperationCount/operationCount)
-	})
-}
-
-func TestLateBatchOfTheMembersOtherNodeCancelsNoExtension(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, primary *fixture) {
-		secondary := c.connectSecondary(time.Millisecond, new(atomic.Bool))
-		transfer := newTransfer(1, 5, c.getLedgerTimeMs()+clusterBlockMs)
-		secondary.submitOperations(transfer)
-		results := secondary.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+60_000))
-		c.commitBlock(nil)
-		c.commitBlock(nil)
-		primary.HandleBatches(1, []*protocol.Batch{c.chain.SignBatch(transfer)}) // The primary is a producer.
-		for range 3 {
-			c.commitBlock(slices.DeleteFunc(c.collectBatches(), func(batch *protocol.Batch) bool { return batch.Operations[0].Kind != protocol.KindExpiryMarker }))
-		}
-		c.commitAllBatches(2)
-		requireResults(t, secondary.waitForResults(results), outbox.StatusFinal)
 	})
 }

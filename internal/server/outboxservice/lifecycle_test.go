@@ -1,7 +1,6 @@
 package outboxservice
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -20,62 +19,40 @@ import (
 
 // idModel is what a client may conclude about one ID from its requests and their responses.
 type idModel struct {
-	// expiredAtMs is the latest expiry in a response of expired, or 0, and marker the latest marker in one.
-	expiredAtMs int64
-	marker      protocol.Predecessor
-	// rejection is the latest one in a response.
-	rejection        protocol.Predecessor
+	// outcome is the first terminal response of any node, or empty.
+	outcome          outbox.State
 	explicitExpiries []int64
-	// namedEntries are those that requests have named in retry_of.
-	namedEntries []protocol.Predecessor
-	lastBatch    *protocol.Batch
-	// paidAtHeight is 0 while the ID is unpaid.
-	paidAtHeight uint64
-	// lastEntry names the ID's last entry on the ledger, and lastMarker its last marker.
-	lastEntry, lastMarker protocol.Predecessor
+	lastBatch        *protocol.Batch
+	// entry is the ID's entry or expiry marker on the ledger, which has it from entryHeight on.
+	entry       ledger.Entry
+	entryHeight uint64
 }
 
-// recordResponse checks the result of request at a node whose last commit is head.
-func (m *idModel) recordResponse(result outbox.Result, request *protocol.Operation, head *ledger.Summary, ledgerTimeMs int64) error {
-	isPaid := m.paidAtHeight > 0 && m.paidAtHeight <= head.Height
-	switch {
-	case result.Status == outbox.StatusFinal && !isPaid:
-		return errors.New("final, but unpaid")
-	case result.Status == outbox.StatusFinal:
-	case result.Status == outbox.StatusRejected && (isPaid || request.IsAfterEntry(result.Position)):
-		return errors.New("rejected, but paid or retried")
-	case result.Status == outbox.StatusRejected:
-		m.rejection = max(m.rejection, protocol.NewPredecessor(result.Position))
-	case result.Operation.ExpiresAtMs < request.ExpiresAtMs || result.Operation.GetPredecessor() < request.GetPredecessor():
-		return fmt.Errorf("%s describes an earlier attempt than the request", result.Status)
-	case result.Status == outbox.StatusExpired && (isPaid || result.Operation.ExpiresAtMs >= ledgerTimeMs):
-		return errors.New("expired, but paid or still valid")
-	case result.Status == outbox.StatusExpired:
-		m.expiredAtMs, m.marker = max(m.expiredAtMs, result.Operation.ExpiresAtMs), max(m.marker, result.Marker)
-	case result.Operation.GetPredecessor() < m.lastMarker && uint64(m.lastMarker) <= head.Checkpoint.LedgerSize:
-		return errors.New("pending, but a marker canceled it")
-	case result.Operation.GetPredecessor() < m.marker && uint64(m.marker) <= head.Checkpoint.LedgerSize:
-		return errors.New("pending after another node reported expired")
+func describeOutcome(state outbox.State) string {
+	return fmt.Sprintf("%s (outcome %d, position %d, marker %d, hash %s)", state.Status, state.Outcome, state.Position, state.Marker, state.Operation.Hash)
+}
+
+// recordResponse checks a result of a node whose last commit is head.
+func (m *idModel) recordResponse(result outbox.Result, head *ledger.Summary) error {
+	hasEntry := m.entry.Operation != nil && m.entryHeight <= head.Height
+	if result.Status.IsTerminal() != hasEntry {
+		return fmt.Errorf("%s at height %d, but the ID's entry has height %d", result.Status, head.Height, m.entryHeight)
+	}
+	if !hasEntry {
+		return nil
+	}
+	m.outcome = result.State
+	if expected, actual := describeOutcome(outbox.NewEventState(m.entry)), describeOutcome(result.State); expected != actual {
+		return fmt.Errorf("expected %s, actual %s", expected, actual)
 	}
 	return nil
 }
 
 func (m *idModel) recordEntry(entry ledger.Entry, diff *ledger.Diff) error {
-	expiresAtMs, predecessor := entry.Operation.ExpiresAtMs, entry.Operation.GetPredecessor()
-	isNamed := slices.Contains(m.namedEntries, predecessor)
-	isPermitted := slices.Contains(m.explicitExpiries, expiresAtMs) || isNamed
-	switch {
-	case m.paidAtHeight > 0:
-		return errors.New("executed after its payment")
-	case m.lastEntry != protocol.NoPredecessor && (!isNamed || predecessor < m.lastEntry):
-		return errors.New("executed after a rejection without a request that names it")
-	case m.expiredAtMs > 0 && (expiresAtMs <= m.expiredAtMs || !isPermitted || predecessor < m.marker):
-		return errors.New("executed after expired without a later explicit attempt")
+	if m.entry.Operation != nil {
+		return fmt.Errorf("the ID has entries at positions %d and %d", m.entry.Position, entry.Position)
 	}
-	m.lastEntry = protocol.NewPredecessor(entry.Position)
-	if entry.Outcome == protocol.OutcomeApplied {
-		m.paidAtHeight = diff.Height
-	}
+	m.entry, m.entryHeight = entry, diff.Height
 	return nil
 }
 
@@ -89,14 +66,6 @@ type lifeCycleRun struct {
 }
 
 func (r *lifeCycleRun) pickNode() *fixture { return r.nodes[r.random.IntN(len(r.nodes))] }
-
-// getRequiredHead returns the commit that the responses of node must reflect. Only a ready node may lag.
-func (r *lifeCycleRun) getRequiredHead(node *fixture, result outbox.Result) *ledger.Summary {
-	if node.isSyncing.Load() && (result.Status == outbox.StatusExpired || result.Status == outbox.StatusRejected) {
-		return r.ledger.head
-	}
-	return node.GetHead().Summary
-}
 
 func (r *lifeCycleRun) pickOwnNode() *fixture {
 	if node := r.pickNode(); node.config.Self == 0 {
@@ -127,7 +96,7 @@ func (r *lifeCycleRun) sendRequest(number int) {
 	kinds := requestKinds[number%len(requestKinds)]
 	model, kind := r.getModel(transfer.ID), kinds[r.random.IntN(len(kinds))]
 	kind, requiresExpiry := strings.CutSuffix(kind, " if expired")
-	if requiresExpiry && model.expiredAtMs == 0 {
+	if requiresExpiry && model.outcome.Status != outbox.StatusExpired {
 		return
 	}
 	if kind == "explicit" || kind == "signed" || (kind == "repeat" && model.explicitExpiries == nil) || (kind == "resend" && model.lastBatch == nil) {
@@ -142,13 +111,13 @@ func (r *lifeCycleRun) sendRequest(number int) {
 	case "look-up":
 		result.State, _, result.Err = node.GetState(transfer.GetKey())
 	case "signed", "resend":
-		transfer = model.lastBatch.Operations[0]
 		result = node.SubmitBatch(r.t.Context(), model.lastBatch, outbox.SubmitOptions{Refusal: node.getRefusal()})[0]
 	default:
 		node = r.pickOwnNode()
-		if named := max(model.marker, model.rejection); kind == "retry" && named != protocol.NoPredecessor {
-			transfer.SetPredecessor(named)
-			model.namedEntries = append(model.namedEntries, named)
+		if kind == "cancel" {
+			transfer = *protocol.NewCancellation(transfer.GetKey(), 0)
+		} else if kind == "retry" && model.outcome.Operation != nil {
+			transfer.SetPredecessor(max(model.outcome.Marker, protocol.NewPredecessor(model.outcome.Position)))
 		} else if kind != "plain" && kind != "retry" {
 			transfer.ExpiresAtMs = slices.Max(model.explicitExpiries)
 		}
@@ -156,7 +125,7 @@ func (r *lifeCycleRun) sendRequest(number int) {
 	}
 	if result.Operation != nil {
 		r.t.Logf("%s of %s at node %d: %s", kind, transfer.ID, node.config.Self, result.Status)
-		requireError(r.t, nil, model.recordResponse(result, &transfer, r.getRequiredHead(node, result), r.getLedgerTimeMs()))
+		requireError(r.t, nil, model.recordResponse(result, node.GetHead().Summary))
 	}
 }
 
@@ -164,7 +133,7 @@ func (r *lifeCycleRun) lookUpAll() {
 	for id, model := range r.models {
 		for _, node := range r.nodes {
 			if result := node.lookUpOperation(protocol.Operation{ID: id})[0]; result.Operation != nil {
-				requireError(r.t, nil, model.recordResponse(result, &protocol.Operation{}, r.getRequiredHead(node, result), r.getLedgerTimeMs()))
+				requireError(r.t, nil, model.recordResponse(result, node.GetHead().Summary))
 			}
 		}
 	}
@@ -208,10 +177,7 @@ func (r *lifeCycleRun) commitRandomBlock(probability float64) {
 	}
 	diff := r.commitBlock(included, lagging...)
 	for entry := range diff.GetEntries() {
-		if attempt := entry.Operation.DecodeExpiredAttempt(); attempt != nil {
-			r.getModel(attempt.ID).lastMarker = protocol.NewPredecessor(entry.Position)
-		}
-		if model := r.models[entry.Operation.ID]; model != nil {
+		if model := r.models[outbox.NewEventState(entry).Operation.ID]; model != nil {
 			r.t.Log("executed", entry.Operation.ID)
 			requireError(r.t, nil, model.recordEntry(entry, diff))
 		}

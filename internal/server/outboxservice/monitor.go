@@ -101,7 +101,7 @@ func (m *paymentMonitor) ObserveResolution(operation *protocol.Operation, resolu
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	key, nowMs := operation.GetKey(), m.config.GetTime().UnixMilli()
-	times, hasPosition := *cmp.Or(m.pending[key], &timeline{}), resolution.Err == nil && resolution.Status.HasPosition()
+	times, hasPosition := *cmp.Or(m.pending[key], &timeline{}), resolution.Err == nil && resolution.HasPosition()
 	delete(m.pending, key)
 	delete(m.restoredTimesMs, key)
 	m.pendingCounts[operation.Member]--

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
@@ -17,14 +16,6 @@ func newTransferWithFullExtensions(number uint64, expiresAtMs int64) protocol.Op
 	transfer := newTransfer(number, 5, expiresAtMs)
 	transfer.Extensions = transfer.Extensions.ReplaceValue(protocol.ExtensionLabel, make([]byte, maxLabelBytes))
 	return transfer
-}
-
-func TestAttemptWithoutRoomForItsPredecessorIsRefused(t *testing.T) {
-	f := newFixture(t)
-	f.expireFirstTransfer()
-	requireResults(t, f.submitOperations(newTransferWithFullExtensions(1, f.getExpiryMs(500))), outbox.ErrInvalidOperation)
-	f.restartAfterPowerLoss()
-	requireResults(t, f.lookUpOperation(newTransfer(1, 5, 0)), outbox.StatusExpired)
 }
 
 func TestLogWithAnOversizedAttemptRestoresTheOthers(t *testing.T) {

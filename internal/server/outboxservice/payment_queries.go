@@ -245,16 +245,16 @@ func (s *Service) refusePaidIDs(ctx context.Context, operations []protocol.Opera
 		options.Refusal = fmt.Errorf("%w: %w", outbox.ErrInterrupted, ctx.Err())
 	}
 	authorize := options.Authorize
-	options.Authorize = func(attempts ...outbox.Attempt) (any, error) {
-		switch index := slices.IndexFunc(attempts, func(attempt outbox.Attempt) bool { return refusals[attempt.Index] != nil }); {
-		case index >= 0 && (len(attempts) == 1 || errors.Is(refusals[attempts[index].Index], errUnreported)):
-			return nil, refusals[attempts[index].Index]
-		case index >= 0:
-			return nil, fmt.Errorf("%w: operation %d was paid before; sign a batch without it", outbox.ErrBatchRefused, attempts[index].Index)
+	options.Authorize = func(indexes ...int) error {
+		switch offset := slices.IndexFunc(indexes, func(index int) bool { return refusals[index] != nil }); {
+		case offset >= 0 && (len(indexes) == 1 || errors.Is(refusals[indexes[offset]], errUnreported)):
+			return refusals[indexes[offset]]
+		case offset >= 0:
+			return fmt.Errorf("%w: operation %d was paid before; sign a batch without it", outbox.ErrBatchRefused, indexes[offset])
 		case authorize == nil:
-			return nil, nil
+			return nil
 		}
-		return authorize(attempts...)
+		return authorize(indexes...)
 	}
 	return refusals
 }

@@ -24,7 +24,7 @@ func TestRepeatWithAnotherPayloadIsAConflict(t *testing.T) {
 
 func TestBatchNeedsAuthorization(t *testing.T) {
 	f, denial := newFixture(t), errors.New("denied")
-	options := outbox.SubmitOptions{Authorize: func(...outbox.Attempt) (any, error) { return nil, denial }}
+	options := outbox.SubmitOptions{Authorize: func(...int) error { return denial }}
 	requireResults(t, f.SubmitBatch(t.Context(), f.signBatch(newTransfer(1, 5, f.getExpiryMs(99))), options), denial)
 	f.requireEmpty()
 }
@@ -54,12 +54,6 @@ func TestReplacedKeyCannotAttachAnUnexpiredAttempt(t *testing.T) {
 	})
 }
 
-func TestRetryOfTheNextPositionIsUndetermined(t *testing.T) {
-	retry := newTransfer(1, 5, 0)
-	retry.SetPredecessor(protocol.NewPredecessor(0))
-	requireResults(t, newFixture(t).submitOperations(retry), outbox.ErrUndetermined)
-}
-
 func TestPrunedMarkerStillRefusesAPlainRepeat(t *testing.T) {
 	repeat := newTransfer(1, 5, 0)
 	f := newFixture(t, func(config *Config) {
@@ -67,7 +61,7 @@ func TestPrunedMarkerStillRefusesAPlainRepeat(t *testing.T) {
 			resolution.Missing, resolution.MissingMarker = ledger.ErrPruned, protocol.NewPredecessor(0)
 		}
 	})
-	requireResults(t, f.submitOperations(repeat), outbox.ErrInvalidExpiry)
+	requireResults(t, f.submitOperations(repeat), outbox.ErrHistoryGap)
 }
 
 func (f *fixture) expireFirstTransfer() {
@@ -88,7 +82,7 @@ func TestRejectionOfALaterAttemptReplacesAStoredExpiry(t *testing.T) {
 
 func TestNoRowIsAdmittedAfterAnOverloadedOne(t *testing.T) {
 	rowErrors := []error{nil, outbox.ErrOverloaded, nil}
-	options := outbox.SubmitOptions{Authorize: func(attempts ...outbox.Attempt) (any, error) { return nil, rowErrors[attempts[0].Index] }}
+	options := outbox.SubmitOptions{Authorize: func(indexes ...int) error { return rowErrors[indexes[0]] }}
 	requireResults(t, newFixture(t).Submit(t.Context(), newTransfers(1, 3, 0), options), outbox.StatusPending, outbox.ErrOverloaded, outbox.ErrOverloaded)
 }
 
@@ -112,15 +106,4 @@ func TestNoExpiryFollowsTheHighestSequence(t *testing.T) {
 	expiries, err := f.ReadExpiries(math.MaxUint64, 10)
 	require.NoError(t, err)
 	require.Empty(t, expiries)
-}
-
-func TestNewAttemptAtASyncingNodeReportsNoExpiryOfTheEarlierOne(t *testing.T) {
-	f := newFixture(t)
-	first, second := newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(1, 5, f.getExpiryMs(50))
-	results := f.submitOperations(first)
-	f.isSyncing.Store(true)
-	f.storeDiff(f.buildDiff(11, f.signBatch(*first.BuildExpiryMarker(f.getExpiryMs(20), true))))
-	requireResults(t, f.submitOperations(second), outbox.StatusPending)
-	f.commitBatches(1, f.signBatch(second))
-	requireResults(t, f.waitForResults(results), outbox.StatusFinal)
 }

@@ -12,7 +12,7 @@ import (
 
 func TestRestoredNodeReportsNoRejectionWhoseRetryIsPaid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
+		c := newClusterFrom(t, protocoltest.NewVersion3Fixture(4, 4, 4))
 		c.commitBlock(nil)
 		account, _ := c.chain.State.GetAccount(0, newTransfer(1, 1, 0).DebitAccount)
 		node, transfer := c.nodes[0], newTransfer(1, account.Balance+1, 0)

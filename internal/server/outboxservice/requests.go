@@ -18,11 +18,9 @@ import (
 // fsync with one result for each. An ExpiresAtMs of 0 selects the default. The outcomes are those of
 // the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
-	start := s.startRequest()
-	start.replacesRejected, start.defersAcknowledgment = options.ReplacesRejected, options.DefersAcknowledgment
 	s.refusePaidIDs(ctx, operations, &options)
 	results, synced := s.admitOperations(operations, options, true)
-	return s.finishSubmission(ctx, results, synced, start, options.WaitTimeout)
+	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
 }
 
 // CheckFairShare is that of outbox.Machine. It lets a caller refuse a request before decoding it.
@@ -39,8 +37,7 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 		submission.IgnoreRowOrder()
 	}
 	var synced outbox.Signal
-	submission.Authorize, submission.IgnoresLaterExpiry = options.Authorize, options.IgnoresLaterExpiry
-	submission.ReplacesRejected, submission.LimitDefaultExpiry = options.ReplacesRejected, options.LimitDefaultExpiry
+	submission.Authorize, submission.LimitDefaultExpiry = options.Authorize, options.LimitDefaultExpiry
 	submission.RequiresFirstReturn = options.RequiresFirstReturn
 	for !submission.IsComplete() {
 		submission.PrepareRows()
@@ -60,7 +57,6 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, options outbox.SubmitOptions) []outbox.Result {
 	var results []outbox.Result
 	var synced outbox.Signal
-	start := s.startRequest()
 	var refusals map[int]error
 	if submission.HasAuthority(s.config.Store.GetHead().Configuration, batch) {
 		refusals = s.refusePaidIDs(ctx, batch.Operations, &options)
@@ -75,7 +71,7 @@ func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, option
 			results[index].Err = refusal
 		}
 	}
-	return s.finishSubmission(ctx, results, synced, start, options.WaitTimeout)
+	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
 }
 
 func endAdmission(options outbox.SubmitOptions) {
@@ -86,7 +82,7 @@ func endAdmission(options outbox.SubmitOptions) {
 
 // finishSubmission waits until the results are terminal or waitTimeout has passed, and then for synced. In this
 // order a request wakes once.
-func (s *Service) finishSubmission(ctx context.Context, results []outbox.Result, synced outbox.Signal, start requestStart, waitTimeout time.Duration) []outbox.Result {
+func (s *Service) finishSubmission(ctx context.Context, results []outbox.Result, synced outbox.Signal, waitTimeout time.Duration) []outbox.Result {
 	if waitTimeout > 0 {
 		timer := time.NewTimer(waitTimeout) // A derived context costs several times as much.
 		defer timer.Stop()
@@ -95,7 +91,6 @@ func (s *Service) finishSubmission(ctx context.Context, results []outbox.Result,
 	if err := s.waitForSync(ctx, synced); err != nil {
 		outbox.InterruptResults(results, err)
 	}
-	s.confirmResults(ctx, results, start, waitTimeout)
 	return results
 }
 
@@ -128,14 +123,10 @@ func (s *Service) waitForSignal(ctx context.Context, signal outbox.Signal, timeo
 func (s *Service) GetState(key protocol.OperationKey) (_ outbox.State, isFound bool, err error) {
 	var result outbox.Result
 	var synced outbox.Signal
-	start := s.startRequest()
 	s.runStep(func() {
 		result, isFound, err = s.machine.FindState(key)
 		synced = s.machine.RequestSync([]outbox.Result{result}, 0)
 	})
-	if err := s.checkMissedAnnouncements(result.State, start); err != nil {
-		return outbox.State{}, false, err
-	}
 	return result.State, isFound, cmp.Or(err, s.waitForSync(context.Background(), synced))
 }
 

@@ -179,16 +179,6 @@ func TestRowsOfAnEmptyAccountKeepTheirOrderIfACreditArrives(t *testing.T) {
 	})
 }
 
-func TestNoRowIsAdmittedAfterOneThatAwaitsItsMarker(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.commitBlock(nil)
-		own.submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+1))
-		c.commitBlock(nil)
-		expiresAtMs := c.getLedgerTimeMs() + 60_000
-		requireResults(t, own.submitOperations(newTransfer(1, 5, expiresAtMs), newTransfer(2, 5, expiresAtMs)), outbox.ErrUndetermined, outbox.ErrUndetermined)
-	})
-}
-
 func TestExtensionOfRowsInTransitKeepsTheirOrder(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
 		const fundedCount, rowCount = 2, 15
@@ -209,17 +199,6 @@ func TestExtensionOfRowsInTransitKeepsTheirOrder(t *testing.T) {
 		c.commitInReverse(5)
 		expected := slices.Concat(slices.Repeat([]any{outbox.StatusFinal}, fundedCount), slices.Repeat([]any{outbox.StatusRejected}, rowCount-fundedCount))
 		requireResults(t, own.waitForResults(results), expected...)
-	})
-}
-
-func TestRowDoesNotTakeTheFundsOfARetryBeyondTheNodesLedger(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		c.commitBlock(nil)
-		own.balances = map[string]uint64{"usd": 10}
-		retry := own.newRow(1, "usd", "", 10)
-		retry.SetPredecessor(protocol.NewPredecessor(5))
-		results := own.submitOperations(retry, own.newRow(2, "usd", "", 10), own.newRow(3, "eur", "", 10))
-		requireResults(t, results, outbox.ErrUndetermined, outbox.ErrUndetermined, outbox.StatusPending)
 	})
 }
 

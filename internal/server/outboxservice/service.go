@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -90,12 +89,9 @@ type Service struct {
 	delivery      deliveryMonitor
 
 	paymentQueries *paymentQueries
-	confirmations  *confirmations
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
-	// firstAnnouncementTimeMs is when the node joined, or lost its outbox. It may lack the announcements before that time.
-	firstAnnouncementTimeMs int64
-	receivedMessages        chan []receivedMessage // Like routerItems.
+	receivedMessages chan []receivedMessage // Like routerItems.
 
 	router        *outbox.Router // Owned by runRouter.
 	routerBlocks  chan arrivedBlock
@@ -139,7 +135,6 @@ func Open(config Config) (*Service, error) {
 		writes:        make(chan *outbox.Write, 1),
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
-		confirmations: newConfirmations(rand.Uint64N(repeatSequence / 2)),
 	}
 	s.monitor, s.paymentQueries, s.receivedMessages = newPaymentMonitor(&s.config), newPaymentQueries(), make(chan []receivedMessage, 1)
 	var err error
@@ -185,7 +180,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.timer.Stop()
 	s.advanceMachine()
 	var group errgroup.Group
-	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups, s.runAnnouncer, s.runConfirmer} {
+	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups, s.runConfirmer} {
 		group.Go(func() error {
 			if err := run(); err != nil {
 				s.stopService(err)

@@ -120,9 +120,9 @@ func TestExpiryIsProvenByCheckpointAndDurable(t *testing.T) {
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 	f.restartAfterPowerLoss()
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(1, 6, 0), newTransfer(1, 5, f.getExpiryMs(20))),
-		outbox.StatusExpired, outbox.StatusExpired, outbox.ErrConflict, outbox.StatusPending)
+		outbox.StatusExpired, outbox.StatusExpired, outbox.ErrConflict, outbox.StatusExpired)
 	f.restartAfterPowerLoss()
-	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
+	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusExpired)
 }
 
 func TestMissedCommitIsRecoveredFromStore(t *testing.T) {

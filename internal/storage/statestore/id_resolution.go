@@ -3,6 +3,7 @@ package statestore
 import (
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -17,11 +18,12 @@ func (s *Store) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error
 	// The coverage precedes the search, because the backfill adds entries before it shortens a gap.
 	isOwnMember := key.Member == s.config.Self
 	uncovered := s.GetCoverage().findUncoveredIDs(isOwnMember)
-	resolution := ledger.IDResolution{Key: key}
+	resolution := ledger.IDResolution{Key: key, IsPermanent: s.GetHead().Configuration.IsVersion4()}
 	missingEntry, unread, err := s.addKeyEntries(&resolution, key)
 	if err != nil || resolution.IsApplied() {
 		return resolution, err
 	}
+	resolution.HasVersion4Entry = resolution.Entry.IsRetriable() && s.IsVersion4Entry(resolution.Entry.Position)
 	missingMarker, _, err := s.addKeyEntries(&resolution, key.ToggleExpiryMarker())
 	// In protocol version 1, no attempt can follow any entry.
 	isLast := resolution.IsConsumed() || (resolution.Entry.Operation != nil && !s.GetHead().Configuration.IsVersion2())
@@ -67,6 +69,14 @@ func (s *Store) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error
 		resolution.Missing = unread
 	}
 	return resolution, nil
+}
+
+// IsVersion4Entry reports whether protocol version 4 or a later one executed the committed entry at position.
+func (s *Store) IsVersion4Entry(position uint64) bool {
+	transitions := s.GetTransitions()
+	number := sort.Search(len(transitions), func(index int) bool { return position < transitions[index].Certificate.Checkpoint.LedgerSize })
+	epoch, err := s.config.Network.GetEpoch(uint32(number))
+	return err == nil && epoch.IsVersion4()
 }
 
 // addKeyEntries adds the entries under key to resolution. missing is the PrunedError of FindEntry, and unread that of an

@@ -1,6 +1,7 @@
 package clientcommands_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -8,11 +9,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
-func TestNodeExamplePaysAnExpiredTransferOnlyOnRequest(t *testing.T) {
+func TestNodeExamplePaysAnExpiredTransferOnlyUnderItsRetryID(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("the example needs Node.js")
 	}
@@ -34,10 +38,6 @@ func TestNodeExamplePaysAnExpiredTransferOnlyOnRequest(t *testing.T) {
 		runExample(expected, false, writeFile(t, "other.json", []byte(strings.Replace(string(transfers), "{", "{"+field+", ", 1))))
 	}
 	path, done := writeFile(t, "transfers.json", transfers), make(chan struct{})
-	// The write of the batch fails, as on a full disk, and must leave no file that the next run would send.
-	if err := exec.CommandContext(t.Context(), "sh", "-c", `ulimit -f 0; exec node ../../../../examples/node/send-batch.js "$0" "$1"`, keyPath, path).Run(); err == nil {
-		t.Fatal("expected a failed write")
-	}
 	go func() {
 		defer close(done)
 		runExample(`"expired"`, false, path)
@@ -46,8 +46,7 @@ func TestNodeExamplePaysAnExpiredTransferOnlyOnRequest(t *testing.T) {
 	expireTransfer(ledger, transferID)
 	<-done
 	runExample(`"expired"`, false, path)
-	runExample("pass --retry-expired", false, writeFile(t, "copy.json", transfers))
 	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
-	runExample(`"final"`, true, path, "--retry-expired")
+	runExample(`"final"`, true, writeFile(t, "retry.json", bytes.Replace(transfers, []byte(transferID), []byte(protocol.DeriveRetryID(uuid.MustParse(transferID)).String()), 1)))
 	expectOutput(t, "account usd", "Balance: 999999.00 USD")
 }

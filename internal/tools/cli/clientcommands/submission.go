@@ -135,7 +135,11 @@ func (f *submissionFlags) describeRefusal(problem *client.Problem) error {
 
 func checkOutcome(operation *client.Operation) error {
 	if operation.Status == client.StatusRejected || operation.Status == client.StatusExpired {
-		return fmt.Errorf("%s %s is %s: %s %s", operation.Type, operation.ID, operation.Status, operation.Reason, operation.ReasonDetail)
+		err := fmt.Errorf("%s %s is %s: %s %s", operation.Type, operation.ID, operation.Status, operation.Reason, operation.ReasonDetail)
+		if operation.RetryID != "" {
+			err = fmt.Errorf("%w; to retry, use --id %s", err, operation.RetryID)
+		}
+		return err
 	}
 	return nil
 }
@@ -146,6 +150,7 @@ func describeOperation(operation *client.Operation) []field {
 		{"ID", operation.ID},
 		{"Status", string(operation.Status)},
 		{"Reason", strings.TrimSpace(operation.Reason + " " + operation.ReasonDetail)},
+		{"Retry ID", operation.RetryID},
 		{"From", formatAccount(operation.Debtor, operation.DebitAccount)},
 		{"To", formatAccount(operation.Creditor, operation.CreditAccount)},
 	}

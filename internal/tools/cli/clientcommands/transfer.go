@@ -26,16 +26,10 @@ func newTransferCommand() *cobra.Command {
 	destination := addAccountFlags(command, &transfer.DebitAccount)
 	addMoneyFlags(command, &transfer.Amount, &transfer.Currency, &transfer.Memo)
 	file := addFileFlags(command)
-	retryOf := command.Flags().Uint64("retry-of", 0, "with --id, make one new attempt after the rejection for lack of funds at this position")
-	command.MarkFlagsMutuallyExclusive("file", "retry-of")
 	paymentPath := command.Flags().String("payment", "", "JSON `FILE` with the parties, identifiers, charges and purpose, which only the two members can read")
 	command.MarkFlagsMutuallyExclusive("payment", "memo")
 	command.MarkFlagsMutuallyExclusive("payment", "file")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		if command.Flags().Changed("retry-of") {
-			transfer.RetryOf = retryOf
-			usage.RequireFlags(command, "id")
-		}
 		if !command.Flags().Changed("file") {
 			usage.RequireFlags(command, "from", "to", "amount", "currency")
 		}
@@ -60,6 +54,7 @@ func newTransferCommand() *cobra.Command {
 		})
 	})
 	command.AddCommand(newTransferShowCommand(environment), newTransferListCommand(environment), newFindCommand(environment), newReservedCommand(environment))
+	command.AddCommand(newCancelCommand(environment))
 	command.AddCommand(newLinkedCommands(environment)...)
 	return command
 }
@@ -88,7 +83,6 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 	}
 	shouldWait := command.Flags().Bool("wait", false, "wait until the status is terminal, or with --format also reserved")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait")
-	retryOf := command.Flags().Uint64("retry-of", 0, "follow the attempt after the rejection or expiry at this position, and show no earlier one")
 	isMessage := addFormatFlag(command, "pacs.008", "a final or reserved transfer with everything that its debtor sent")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
@@ -98,9 +92,6 @@ func newTransferShowCommand(environment *environment) *cobra.Command {
 			return err
 		}
 		options := client.Options{Wait: *shouldWait, SkipDecisions: *isMessage}
-		if command.Flags().Changed("retry-of") {
-			options.RetryOf = retryOf
-		}
 		operation, err := apiClient.GetTransfer(ctx, debtor, id, options)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("no terminal status of %s/%s within --timeout %s, which does not mean that it failed: %w", debtor, id, *timeout, err)

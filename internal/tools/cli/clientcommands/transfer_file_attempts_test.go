@@ -12,19 +12,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
-func TestStatedIDSurvivesALackOfFunds(t *testing.T) {
-	connectLedger(t, apitest.NewLedger(t, 1)).StartFinalizing()
-	send := newFileCommand(t, "uetr,"+payrollHeader+transferID+",usd,member-001,usd,1000001,USD,\n")
-	expectError(t, send, "1 of 1 payments were not paid")
-	expectError(t, "transfer --from usd --to member-001/usd --amount 1000001 --currency USD --retry-of 0 --id "+transferID, "AM04")
-	expectError(t, "transfer show --retry-of 1 "+transferID, "no attempt of operation")
-	expectOutput(t, "account issue usd --amount 1 --currency USD", "Position: 2")
-	expectError(t, send, "1 of 1 payments were not paid")
-	expectOutput(t, send+" --retry-rejected", transferID+" final")
-	expectOutput(t, send+" --retry-rejected", "(already sent)")
-	expectOutput(t, "account usd", "Balance: 0.00 USD")
-}
-
 func TestChangedFileIsRefusedWhileRowsMayBeInTransit(t *testing.T) {
 	ledger := connectLedger(t, apitest.NewLedger(t, 1))
 	ledger.StartFinalizing()

@@ -8,16 +8,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
-func TestLaterRevisionDoesNotHideARetryInTransit(t *testing.T) {
-	ledger := startLedgerWithSecondary(t)
-	runFile(t, newAmountsCommand(t, "1 9000000"))
-	retry := runFile(t, newAmountsCommand(t, "1 100!"))[1]
-	hideOperationsAndIDs(t, ledger.Nodes[0], []string{retry.ID})
-	require.Equal(t, "final rejected/AM04 rejected/AM04", formatStatuses(runFile(t, newAmountsCommand(t, "1 100 8000000"))))
-	expectError(t, newAmountsCommand(t, "1 5 8000000 100"), "may still be in transit")
-	expectOutput(t, "account usd", "Balance: 999899.00 USD")
-}
-
 func TestContinuedSegmentIsComparedWithTheRevisionOfARetry(t *testing.T) {
 	testtier.RequireFull(t)
 	for expectedError, isRevisionHidden := range map[string]bool{"may still be in transit": false, "another revision": true} {

@@ -117,28 +117,6 @@ func TestRowThatLackedFundsHasOneChainOfAttempts(t *testing.T) {
 	expectOutput(t, "account payroll", "Balance: 9.00 USD")
 }
 
-// In protocol version 1, a lack of funds consumes the ID, and the file then uses the same next ID as release 0.2.0.
-func TestRowWhoseRetryOfIsRefusedTakesItsNextID(t *testing.T) {
-	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
-	send, rejection := rejectForLackOfFunds(t)
-	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-		if strings.Contains(readBody(request), "retry_of") {
-			fmt.Fprint(writer, `{"results": [{"error": {"status": 422, "code": "invalid_field", "field": "retry_of"}}]}`)
-			return
-		}
-		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
-	})
-	retry := runFile(t, send+" --retry-rejected")[0]
-	require.Equal(t, client.StatusFinal, retry.Status)
-	require.NotEqual(t, rejection.ID, retry.ID)
-	connectLedger(t, ledger)
-	expectOutput(t, send+" --retry-rejected", retry.ID+" final")
-
-	expectOutput(t, fmt.Sprintf("transfer --from payroll --to member-001/usd --amount 1 --currency USD --id %s --retry-of %d", rejection.ID, *rejection.Position), "Status: final")
-	expectError(t, send, "row 2 was paid twice")
-}
-
 func TestRowsDoNotMoveWhileTheirRetriesMayBeInTransit(t *testing.T) {
 	ledger := startLedger(t, 2)
 	ledger.StartFinalizing()
@@ -211,14 +189,6 @@ func TestRowsAfterAnExpiredStageEndAreSent(t *testing.T) {
 	expireFirstStage(t, ledger, send, 1)
 	require.Equal(t, "expired/AB03 final final", formatStatuses(runFile(t, send)))
 	expectOutput(t, "account usd", "Balance: 999998.00 USD")
-}
-
-func TestExpiredFirstRowCanBeCorrectedButTheOthersCannotMove(t *testing.T) {
-	ledger := startLedger(t, 1)
-	expireFirstStage(t, ledger, newFileCommand(t, formatRows("1", "2", "4")), 1)
-	expectError(t, newFileCommand(t, formatRows("1", "4", "2"))+" --retry-rejected", "may still be in transit")
-	require.Equal(t, "final final final", formatStatuses(runFile(t, newFileCommand(t, formatRows("8", "2", "4"))+" --retry-rejected")))
-	expectOutput(t, "account usd", "Balance: 999986.00 USD")
 }
 
 func TestResentMessageIsReportedAsPaidAfterAConflict(t *testing.T) {

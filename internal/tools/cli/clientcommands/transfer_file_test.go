@@ -176,23 +176,6 @@ func TestRejectedRowIsSentAgainOnlyOnRequest(t *testing.T) {
 	expectOutput(t, "account usd", "Balance: 0.00 USD")
 }
 
-func TestExpiredRowIsSentAgainOnlyOnRequest(t *testing.T) {
-	ledger := startLedger(t, 1)
-	original := newFileCommand(t, payrollHeader+"usd,member-001,usd,10,USD,Adda\n")
-	corrected := newFileCommand(t, payrollHeader+"usd,member-001,usd,10,USD,Ada\n")
-	id := strings.Fields(strings.Split(expectOutput(t, original+" --no-wait", "pending"), "\n")[1])[1]
-	expireTransfer(ledger, id)
-	stated := newFileCommand(t, "id,"+payrollHeader+id+",usd,member-001,usd,10,USD,Adda\n")
-	for _, line := range []string{original, original + " --no-wait", stated} {
-		expectError(t, line, "1 of 1 payments were not paid")
-	}
-	expectError(t, corrected, "add --retry-rejected")
-	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
-	expectOutput(t, corrected+" --retry-rejected", id+" final")
-	expectError(t, original+" --retry-rejected", "it was sent with another memo")
-	expectOutput(t, "account usd", "Balance: 999990.00 USD")
-}
-
 func TestFileNeedsConfirmationOnANodeWithoutOldHistory(t *testing.T) {
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizing()

@@ -1,0 +1,27 @@
+package outbox
+
+import (
+	"crypto/sha256"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A cancellation takes the place of the pending attempt in its record. Copies of that attempt may be in transit, so
+// execution decides which of the two becomes the ID's entry.
+
+// buildCancellation returns the cancellation of attempt, with its Hash.
+func buildCancellation(attempt *protocol.Operation, expiresAtMs int64) *protocol.Operation {
+	cancellation := attempt.BuildCancellation(expiresAtMs)
+	cancellation.Hash = sha256.Sum256(cancellation.AppendTo(nil))
+	return cancellation
+}
+
+// getResolution returns the response for result, whose record is resolved. The requests that wait for a cancellation
+// can differ in content, so each is compared with the outcome.
+func (m *Machine) getResolution(result *Result) Result {
+	resolution := result.record.resolution
+	if resolution.Err != nil || result.record.operation.Kind != protocol.KindCancellation {
+		return resolution
+	}
+	return m.matchState(result.getSubmitted(), resolution)
+}

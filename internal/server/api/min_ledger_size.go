@@ -1,0 +1,51 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// ledgerSizeWaitTimeout covers the usual lag of this node behind the one that the client read before.
+const ledgerSizeWaitTimeout = time.Second
+
+var minLedgerSizeParameter = queryParameter{"min_ledger_size", huma.TypeInteger,
+	"A ledger size that the caller has seen at any node. A node that does not reach it within a second responds with 503."}
+
+// addMinLedgerSize gives minLedgerSizeParameter to each of routes that reads the ledger.
+func (s *server) addMinLedgerSize(routes []route) []route {
+	for index, read := range routes {
+		if read.method != http.MethodGet || read.scope != client.ScopeRead || read.class == classHealth {
+			continue
+		}
+		routes[index].parameters = append(slices.Clip(read.parameters), minLedgerSizeParameter)
+		routes[index].handle = func(writer http.ResponseWriter, request *http.Request) error {
+			if err := s.waitForLedgerSize(request); err != nil {
+				return err
+			}
+			return read.handle(writer, request)
+		}
+	}
+	return routes
+}
+
+func (s *server) waitForLedgerSize(request *http.Request) error {
+	query := newQueryParser(request)
+	minSize := query.parseUint(minLedgerSizeParameter.name, 0, protocol.MaxPosition)
+	isBehind := func() bool { return s.Store.GetHead().Checkpoint.LedgerSize < minSize }
+	if query.err != nil || !isBehind() {
+		return query.err
+	}
+	if s.canWait() {
+		s.repeatAfterCommits(request.Context(), responseOptions{waitDeadline: time.Now().Add(ledgerSizeWaitTimeout)}, isBehind)
+	}
+	if size := s.Store.GetHead().Checkpoint.LedgerSize; size < minSize {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "this node's ledger size %d is below min_ledger_size %d", size, minSize)
+	}
+	return nil
+}
