@@ -33,3 +33,7 @@ Another tester showed a second regression of rule 1, `far-route-delays-bulk-with
 **Not tried.** Excluding the producers that failed a message from its resends.
 
 **A cut-off near producer** soon becomes late and gets no resend. The first request after the cut still took 9.0 to 13.9 s in 24 runs on a loaded machine.
+
+**Small messages too.** Messages of at most 256 KiB were exempt, because each of their resends goes to two producers. That was a wrong guess: both copies
+go to the near region. `TestResendPassesOverNearFaultyProducers` passed on its one producer schedule, and failed when a new protocol version changed the
+genesis hash. On 100 schedules, 287 of its 1,200 cases missed 12 s with the exemption, and 1 without it (16 producers that keep their blocks private, 400 KB).

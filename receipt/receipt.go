@@ -18,6 +18,7 @@ import (
 const (
 	StatusFinal    = "final"
 	StatusRejected = "rejected"
+	StatusExpired  = "expired"
 	// StatusReserved proves that a transfer was reserved, and says nothing about its decision.
 	StatusReserved = "reserved"
 )
@@ -40,7 +41,7 @@ type Entry struct {
 	// Type is transfer, or another type of docs/ledger.md.
 	Type string `json:"type"`
 	ID   string `json:"id"`
-	// Status is StatusFinal if the operation was applied, and StatusRejected if no money moved.
+	// Status is StatusFinal if the operation was applied, and StatusRejected or StatusExpired if no money moved.
 	Status       string `json:"status"`
 	Reason       string `json:"reason,omitempty"` // The ISO 20022 code of a rejection.
 	ReasonDetail string `json:"reason_detail,omitempty"`

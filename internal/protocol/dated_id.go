@@ -21,3 +21,10 @@ func GetIDTimeMs(id OperationID) (timeMs int64, isDated bool) {
 	timeMs = int64(binary.BigEndian.Uint64(id[:]) >> 16)
 	return timeMs, id.Version() == datedUUIDVersion && id.Variant() == uuid.RFC4122 && timeMs < datedEndUnixMs
 }
+
+// SetIDTime returns id as a dated ID with the Unix time timeMs.
+func SetIDTime(id OperationID, timeMs int64) OperationID {
+	binary.BigEndian.PutUint64(id[:], uint64(timeMs)<<16|datedUUIDVersion<<12|uint64(binary.BigEndian.Uint16(id[6:])&0x0fff))
+	id[8] = id[8]&0x3f | 0x80
+	return id
+}

@@ -135,6 +135,12 @@ func (k OperationKind) IsSignableByNode() bool {
 	return k == KindExpiryMarker || k == KindTokenRevocation
 }
 
+// IsValidAfterExpiry reports whether protocol version 4 executes a late operation of the kind instead of recording its
+// expiry. These kinds only prevent payments, and an expiry would consume an ID that has no substitute.
+func (k OperationKind) IsValidAfterExpiry() bool {
+	return k == KindCancellation || k == KindFence || k == KindTokenRevocation
+}
+
 // GetEffects returns the effects on DebitAccount and on CreditAccount, where the operation sets them.
 func (k OperationKind) GetEffects() (memberEffect, creditorEffect Effect) {
 	return kindDefinitions[k].memberEffect, kindDefinitions[k].creditorEffect

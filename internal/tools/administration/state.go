@@ -4,11 +4,12 @@ package administration
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
@@ -97,9 +98,7 @@ func (s *State) SignAction(key protocol.Signer, action governance.Action) (clien
 	if _, err := governance.DecodeAction(action.Encode(), s.Current.ProtocolVersion); err != nil {
 		return client.SignedBatch{}, err
 	}
-	var id protocol.OperationID
-	rand.Read(id[:])
-	operation := action.BuildOperation(member, id, s.Checkpoint.Time.UnixMilli()+s.MaxLifetimeMs)
+	operation := action.BuildOperation(member, protocol.SetIDTime(uuid.New(), s.Checkpoint.Time.UnixMilli()), s.Checkpoint.Time.UnixMilli()+s.MaxLifetimeMs)
 	batch, err := protocol.SignBatch(s.genesisHash, key, s.reference, []protocol.Operation{operation})
 	if err != nil {
 		return client.SignedBatch{}, err

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -50,7 +48,7 @@ func (d *Devnet) findExamples() ([]exampleTransfer, error) {
 		for index, debit := range candidates {
 			if credit := candidates[(index+1)%len(candidates)]; debit.isFunded && credit != debit {
 				examples = append(examples, exampleTransfer{debit.member, client.TransferRequest{
-					ID: uuid.NewString(), DebitAccount: debit.name, Creditor: GetMemberName(int(credit.member)), CreditAccount: credit.name,
+					ID: protocol.NewDatedID().String(), DebitAccount: debit.name, Creditor: GetMemberName(int(credit.member)), CreditAccount: credit.name,
 					Amount: demoAmount, Currency: currency.Code.String(),
 				}})
 			}

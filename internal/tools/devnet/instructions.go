@@ -9,9 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/uuid"
-
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 )
 
@@ -68,7 +67,7 @@ func (d *Devnet) createConsoleLink(ctx context.Context) (string, error) {
 
 func (d *Devnet) formatCurlCommand(example exampleTransfer) string {
 	node := d.Nodes[example.Debtor]
-	example.ID = uuid.NewString()                    // The demo must not consume it.
+	example.ID = protocol.NewDatedID().String()      // The demo must not consume it.
 	body, _ := json.Marshal(example.TransferRequest) // It has only strings and a zero time.
 	return strings.Join([]string{
 		fmt.Sprintf("  curl '%s/v1/transfers?wait=final'", node.APIURL),

@@ -90,6 +90,8 @@ func classifyEntry(member protocol.MemberIndex, entry ledger.Entry) (category, p
 		status = StatusApplied
 	case protocol.OutcomeReserved:
 		status = StatusReserved
+	case protocol.OutcomeExpiredEntry:
+		status = StatusExpired
 	}
 	if operation.Member == member {
 		return category{operation.Kind, status, DirectionOutgoing}, operation.GetCounterparty()

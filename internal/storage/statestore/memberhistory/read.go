@@ -35,6 +35,8 @@ const (
 	StatusRejected
 	// StatusReserved is a transfer that needed acceptance. Its decision is another entry.
 	StatusReserved
+	// StatusExpired in a Filter also selects the expiry markers of protocol versions 1 to 3, unless Counterparty is set.
+	StatusExpired
 )
 
 // Direction selects entries by who signed them. The zero value selects all.
@@ -59,11 +61,14 @@ func (f Filter) listCategories() (categories []category) {
 		f.Kinds = []protocol.OperationKind{protocol.KindTransfer}
 	}
 	for _, kind := range f.Kinds {
-		for _, status := range selectValues(f.Status, StatusApplied, StatusRejected, StatusReserved) {
+		for _, status := range selectValues(f.Status, StatusApplied, StatusRejected, StatusReserved, StatusExpired) {
 			for _, direction := range selectValues(f.Direction, DirectionOutgoing, DirectionIncoming) {
 				categories = append(categories, category{kind, status, direction})
 			}
 		}
+	}
+	if f.Status == StatusExpired && f.Counterparty == nil {
+		categories = append(categories, category{protocol.KindExpiryMarker, StatusApplied, DirectionOutgoing})
 	}
 	return categories
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -67,7 +66,7 @@ func newOfferCommand(environment *environment) *cobra.Command {
 			return err
 		}
 		offer.Creditor = creditor.Name
-		offer.Debtor, offer.ID = network.Member, cmp.Or(offer.ID, uuid.NewString())
+		offer.Debtor, offer.ID = network.Member, cmp.Or(offer.ID, protocol.NewDatedID().String())
 		offer.ExpiresAt = cmp.Or(offer.ExpiresAt, network.Reference.Time.Add(time.Duration(network.DefaultLifetimeMs)*time.Millisecond))
 		return printJSON(command.OutOrStdout(), &offer)
 	})
