@@ -3,6 +3,7 @@ package compatibility
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 	"github.com/lindqvist-cooperative/ledger/receipt"
@@ -133,18 +136,17 @@ func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 }
 
 func TestPreviousReleaseRefusesAnUpgradedDirectoryAndChangesNothing(t *testing.T) {
-	previousDirectory := os.Getenv("LINDQVIST_PREVIOUS_BIN")
-	if previousDirectory == "" {
-		t.Skip("set LINDQVIST_PREVIOUS_BIN to the directory with the programs of release 0.2.0")
-	}
+	binary := testtier.RequireRelease(t, map[int]string{3: "0.2.0", 4: "0.3.0"}[node.DiskFormatVersion])
 	t.Parallel()
-	directory, genesis := extractArchive(t, upgradedArchivePath)
+	directory, _ := extractArchive(t, version3ArchivePath)
 	t.Run("upgrade", func(t *testing.T) {
-		assertUpgradedNode(t, startIsolatedNode(t, directory, "member-001"), genesis, "member-001")
+		waitForStatus(t, startIsolatedNode(t, directory, "member-000"), "a stalled node", func(status client.StatusReport) bool {
+			return status.State == client.NodeStalled
+		})
 	})
 	expected := hashFiles(t, directory)
-	output, err := exec.CommandContext(newContext(t), filepath.Join(previousDirectory, "lindqvist"), "node", "--config", filepath.Join(directory, "member-001/node.toml")).CombinedOutput()
+	output, err := exec.CommandContext(newContext(t), binary, "node", "--config", filepath.Join(directory, "member-000/node.toml")).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), "has disk format 3, but this release reads formats up to 2")
+	require.Contains(t, string(output), fmt.Sprintf("has disk format %d, but this release reads formats up to %d", node.DiskFormatVersion, node.DiskFormatVersion-1))
 	require.Equal(t, expected, hashFiles(t, directory))
 }

@@ -47,11 +47,11 @@ func BenchmarkAPICost(b *testing.B) {
 }
 
 // buildProductionBinary returns the path of an executable without the test binary's assertions and fault injection.
-func buildProductionBinary(b *testing.B) string {
-	path := filepath.Join(b.TempDir(), "lindqvist")
-	command := exec.CommandContext(b.Context(), "go", "build", "-o", path, "github.com/lindqvist-cooperative/ledger/cmd/lindqvist")
+func buildProductionBinary(t testing.TB) string {
+	path := filepath.Join(t.TempDir(), "lindqvist")
+	command := exec.CommandContext(t.Context(), "go", "build", "-o", path, "github.com/lindqvist-cooperative/ledger/cmd/lindqvist")
 	command.Stderr = os.Stderr
-	requireNoError(b, command.Run())
+	requireNoError(t, command.Run())
 	return path
 }
 

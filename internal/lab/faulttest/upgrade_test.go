@@ -7,9 +7,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,11 +35,10 @@ const (
 
 var untilTerminal, untilReserved = client.Options{Wait: true}, client.Options{Wait: true, SkipDecisions: true}
 
-// upgradeRun is a ledger that starts on release 0.2.0, with the terminal statuses that its nodes have reported.
+// upgradeRun is a ledger that starts on release 0.3.0, with the terminal statuses that its nodes have reported.
 type upgradeRun struct {
-	*cluster
-	t              *testing.T
-	releasedBinary string
+	*mixedCluster
+	signingClient string
 	// statuses maps the ID of each transfer to its last terminal client.Status.
 	statuses sync.Map
 }
@@ -79,17 +76,17 @@ func (r *upgradeRun) acceptTransfer(ctx context.Context, debtor, id string) erro
 	return err
 }
 
-// sendRound makes one retry after a lack of funds, and one accepted transfer with a memo, at the node with index.
+// sendRound makes one unfunded transfer, one plain transfer and one accepted transfer with a memo, at the node with index.
 func (r *upgradeRun) sendRound(ctx context.Context, index int) error {
 	ctx, cancel := context.WithTimeout(ctx, devnettest.Timeout)
 	defer cancel()
-	retried, reserved := newUnfundedTransfer(), newTransfer(acceptingIndex)
-	rejection, err := r.submitTransfer(ctx, index, retried, untilTerminal, client.StatusRejected)
+	reserved := newTransfer(acceptingIndex)
+	reserved.Memo = "Invoice 17"
+	_, err := r.submitTransfer(ctx, index, newUnfundedTransfer(), untilTerminal, client.StatusRejected)
 	if err != nil {
 		return err
 	}
-	retried.Amount, retried.RetryOf, reserved.Memo = "1", rejection.Position, "Invoice 17"
-	if _, err = r.submitTransfer(ctx, index, retried, untilTerminal, client.StatusFinal); err != nil {
+	if _, err = r.submitTransfer(ctx, index, newTransfer(1), untilTerminal, client.StatusFinal); err != nil {
 		return err
 	}
 	if _, err = r.submitTransfer(ctx, index, reserved, untilReserved, client.StatusReserved); err != nil {
@@ -102,16 +99,56 @@ func (r *upgradeRun) sendRound(ctx context.Context, index int) error {
 	return err
 }
 
-// startLoad returns a function that waits for two more rounds at every node, and one that ends the load.
+// sendReleasedRound pays member 0 from the node with index with the command and the signing client of release 0.3.0, and
+// returns the first payment with that command.
+func (r *upgradeRun) sendReleasedRound(ctx context.Context, index int) error {
+	ctx, cancel := context.WithTimeout(ctx, devnettest.Timeout)
+	defer cancel()
+	node, commandID, signedID, returnID := r.Nodes[index], uuid.NewString(), uuid.NewString(), uuid.NewString()
+	_, err := r.runCommand(ctx, r.releasedBinary, index, "transfer", "--id="+commandID, "--from=usd", "--to=member-000/usd", "--amount=1", "--currency=USD")
+	if err != nil {
+		return err
+	}
+	status, err := runExecutable(ctx, r.signingClient, node.APIURL, node.APIToken, r.getFile(index, "keys/payment.key"), signedID)
+	if err != nil || status != string(client.StatusFinal) {
+		return fmt.Errorf("signed transfer %s is %q, expected final: %w", signedID, status, err)
+	}
+	if _, err = r.retryingClients[0].GetTransfer(ctx, node.Member, commandID, untilTerminal); err != nil {
+		return err
+	}
+	if _, err = r.runCommand(ctx, r.releasedBinary, 0, "transfer", "return", "--id="+returnID, "--amount=1", "--reason=FOCR", node.Member+"/"+commandID); err != nil {
+		return err
+	}
+	for _, id := range []string{commandID, signedID, returnID} {
+		r.statuses.Store(id, client.StatusFinal)
+	}
+	return nil
+}
+
+// buildSigningClient builds testdata/signing-client in the module of the previous release.
+func (r *upgradeRun) buildSigningClient() {
+	source, err := filepath.Abs("testdata/signing-client/main.go")
+	require.NoError(r.t, err)
+	r.signingClient = filepath.Join(r.t.TempDir(), "signing-client")
+	_, err = runExecutable(r.t.Context(), "go", "build", "-C", filepath.Dir(filepath.Dir(r.releasedBinary)), "-o", r.signingClient, source)
+	require.NoError(r.t, err)
+}
+
+// startLoad returns a function that waits for two more rounds of every worker, and one that ends the load.
 func (r *upgradeRun) startLoad(indexes ...int) (waitForRounds, stopLoad func()) {
 	const workerCount = 3
 	var isStopped atomic.Bool
-	roundCounts := make([]atomic.Int64, len(r.Nodes))
+	workerNodes := slices.Repeat(indexes, workerCount+1) // The first worker of each node uses the previous release.
+	roundCounts := make([]atomic.Int64, len(workerNodes))
 	group, ctx := errgroup.WithContext(r.t.Context())
-	for _, index := range slices.Repeat(indexes, workerCount) {
+	for worker, index := range workerNodes {
+		sendRound := r.sendRound
+		if worker < len(indexes) {
+			sendRound = r.sendReleasedRound
+		}
 		group.Go(func() (err error) {
-			for ; err == nil && !isStopped.Load(); roundCounts[index].Add(1) {
-				err = r.sendRound(ctx, index)
+			for ; err == nil && !isStopped.Load(); roundCounts[worker].Add(1) {
+				err = sendRound(ctx, index)
 			}
 			return err
 		})
@@ -122,38 +159,14 @@ func (r *upgradeRun) startLoad(indexes ...int) (waitForRounds, stopLoad func()) 
 	}
 	r.t.Cleanup(func() { _ = group.Wait() }) // The test's context has ended.
 	return func() {
-		for _, index := range indexes {
-			minCount := roundCounts[index].Load() + 2
-			devnettest.WaitUntil(r.t, "rounds of the load", func() bool { return ctx.Err() != nil || roundCounts[index].Load() >= minCount })
+		for worker := range roundCounts {
+			minCount := roundCounts[worker].Load() + 2
+			devnettest.WaitUntil(r.t, "rounds of the load", func() bool { return ctx.Err() != nil || roundCounts[worker].Load() >= minCount })
 		}
 		if ctx.Err() != nil {
 			stopLoad()
 		}
 	}, stopLoad
-}
-
-func (r *upgradeRun) getFile(index int, name string) string { return r.getPath(index, "../"+name) }
-
-// runReleasedCommand runs the command of release 0.2.0 against the node with index.
-func (r *upgradeRun) runReleasedCommand(index int, arguments ...string) string {
-	r.t.Helper()
-	arguments = append(arguments, "--api-url", r.Nodes[index].APIURL, "--token-file", r.getFile(index, "api.token"))
-	output, err := exec.CommandContext(newContext(r.t), r.releasedBinary, arguments...).CombinedOutput()
-	require.NoError(r.t, err, "%s", output)
-	return string(output)
-}
-
-func (r *upgradeRun) activateVersion3() {
-	getKeyFlag := func(index int) string { return "--key=" + r.getFile(index, "keys/administration.key") }
-	hash := regexp.MustCompile(`[0-9a-f]{64}`).FindString(r.runReleasedCommand(0, "governance", "propose", getKeyFlag(0), "--protocol-version=3"))
-	for index := 1; index < signerCount; index++ {
-		minSize := r.waitForStatus(r.t, index-1, isReady).Checkpoint.LedgerSize
-		r.waitForStatus(r.t, index, func(status client.StatusReport) bool { return status.Checkpoint.LedgerSize >= minSize })
-		r.runReleasedCommand(index, "governance", "vote", getKeyFlag(index), hash)
-	}
-	network, err := r.retryingClients[signerCount-1].GetNetwork(newContext(r.t))
-	require.NoError(r.t, err)
-	require.EqualValues(r.t, protocol.Version3, network.ProtocolVersion)
 }
 
 // submitSigned sends transfer in a batch that the client of the keyless member signs.
@@ -213,7 +226,7 @@ func (r *upgradeRun) requireReportedPayments() {
 	}
 	paymentCounts := map[string]int{}
 	for _, entry := range entries {
-		if entry.Status == client.StatusFinal && entry.Type == "transfer" {
+		if entry.Status == client.StatusFinal && (entry.Type == "transfer" || entry.Type == "return") {
 			paymentCounts[entry.ID]++
 		} else if entry.Status == client.StatusFinal && entry.Type == "acceptance" {
 			paymentCounts[entry.OriginalID]++
@@ -224,13 +237,10 @@ func (r *upgradeRun) requireReportedPayments() {
 	}
 }
 
-func TestNetworkOfRelease020UpgradesAndActivatesVersion3UnderLoad(t *testing.T) {
-	directory := os.Getenv("LINDQVIST_PREVIOUS_BIN")
-	if directory == "" {
-		t.Skip("set LINDQVIST_PREVIOUS_BIN to the directory of the programs of release 0.2.0")
-	}
-	r := &upgradeRun{t: t, releasedBinary: filepath.Join(directory, "lindqvist"), cluster: openCluster(t, devnet.Layout{
-		NodeCount: upgradedMemberCount, SecondaryCount: 1, ProtocolVersion: protocol.Version2,
+func TestNetworkOfRelease030UpgradesAndActivatesVersion4UnderLoad(t *testing.T) {
+	t.Parallel()
+	r := &upgradeRun{mixedCluster: openMixedCluster(t, devnet.Layout{
+		NodeCount: upgradedMemberCount, SecondaryCount: 1, ProtocolVersion: protocol.Version3,
 		AdjustConfig: func(directory string, file *config.File) error {
 			if filepath.Base(directory) == devnet.GetMemberName(keylessIndex) {
 				file.Keys.PaymentFile = ""
@@ -238,10 +248,7 @@ func TestNetworkOfRelease020UpgradesAndActivatesVersion3UnderLoad(t *testing.T) 
 			return nil
 		},
 	})}
-	currentBinary := r.Nodes[0].Command[0]
-	for index := range r.Nodes {
-		r.Nodes[index].Command[0] = r.releasedBinary
-	}
+	r.buildSigningClient()
 	require.NoError(t, r.StartAndWait(newContext(t)))
 	r.runReleasedCommand(acceptingIndex, "account", "policy", "usd", "--incoming=require_acceptance")
 	unfunded, accepted, expiredBefore, expiredAcross, pending := newUnfundedTransfer(), newTransfer(acceptingIndex), newTransfer(1), newTransfer(1), newTransfer(1)
@@ -254,9 +261,7 @@ func TestNetworkOfRelease020UpgradesAndActivatesVersion3UnderLoad(t *testing.T) 
 	waitForRounds, stopLoad := r.startLoad(0, 1, 2, upgradedMemberCount)
 	for _, index := range []int{upgradedMemberCount, 1, 0, keylessIndex, 3, 2} {
 		waitForRounds()
-		r.killNodes(t, index)
-		r.Nodes[index].Command[0] = currentBinary
-		r.startNodes(t, index)
+		r.replaceBinary(r.currentBinary, index)
 		r.waitForStatus(t, index, isReady)
 	}
 	r.strandTransfers(expiredAcross, pending)
@@ -265,7 +270,7 @@ func TestNetworkOfRelease020UpgradesAndActivatesVersion3UnderLoad(t *testing.T) 
 	released := newTransfer(acceptingIndex)
 	released.DebitAccount, released.CreditAccount, released.Currency = "eur", "eur", "EUR"
 	r.requireTransfer(2, released, untilReserved, client.StatusReserved)
-	r.activateVersion3()
+	r.activateVersion(protocol.Version4)
 	r.startNodes(t, keylessIndex)
 	waitForRounds()
 
@@ -281,9 +286,9 @@ func TestNetworkOfRelease020UpgradesAndActivatesVersion3UnderLoad(t *testing.T) 
 	require.NoError(t, r.acceptTransfer(newContext(t), r.Nodes[2].Member, accepted.ID))
 	r.requireTransfer(2, accepted, untilTerminal, client.StatusFinal)
 	require.Equal(t, "AB05", r.requireTransfer(2, released, untilTerminal, client.StatusRejected).Reason)
-	r.runReleasedCommand(2, "transfer", "--from=usd", "--to=member-001/usd", "--amount=1", "--currency=USD", "--memo=From the released command")
 	stopLoad()
 	r.requireReportedPayments()
+	r.requireAudit(upgradedMemberCount)
 
 	genesis, err := os.ReadFile(r.getFile(0, "../genesis.json"))
 	require.NoError(t, err)

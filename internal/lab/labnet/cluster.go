@@ -66,11 +66,6 @@ func startCluster(ctx context.Context, spec *Spec, options devnet.Options, start
 }
 
 func (c *Cluster) writeConditions() error {
-	if c.upgradedCommands != nil {
-		if err := c.conditions.convertForRelease().writeFile(filepath.Join(c.Directory, releasedConditionsFileName)); err != nil {
-			return err
-		}
-	}
 	return c.conditions.writeFile(filepath.Join(c.Directory, conditionsFileName))
 }
 

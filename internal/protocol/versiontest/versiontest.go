@@ -1,10 +1,10 @@
-// Package versiontest runs a test on the default protocol version and on the older version of its fixtures.
+// Package versiontest runs a test of execution or storage on each protocol version, because old epochs must still replay.
 package versiontest
 
 import (
+	"fmt"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -12,38 +12,35 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
-const defaultSubtestName = "default_version"
+const subtestPrefix = "protocol_version_"
 
-// selections maps the name of each test that called RunOnVersions to an *atomic.Bool, which SelectVersion sets.
-var selections sync.Map
+// selectingTests has the name of each test that called RunOnVersions, and then SelectVersion in a subtest.
+var selectingTests sync.Map
 
-// RunOnVersions runs test as the subtest "default_version" and, in the full tier, also as "older_version".
-// The first fails if none of its fixtures calls SelectVersion.
+// RunOnVersions runs test as a subtest for the latest protocol version and, in the full tier, for each earlier one.
+// It fails if no fixture of test calls SelectVersion.
 func RunOnVersions(t *testing.T, test func(t *testing.T)) {
-	isSelected := new(atomic.Bool)
-	selections.Store(t.Name(), isSelected)
-	t.Run(defaultSubtestName, func(t *testing.T) {
-		t.Cleanup(func() {
-			if !isSelected.Load() && !t.Skipped() && !t.Failed() {
-				t.Errorf("no fixture called SelectVersion, so the test did not run on protocol version %d", protocol.LatestVersion)
-			}
+	for version := protocol.LatestVersion; version >= protocol.Version1 && (version == protocol.LatestVersion || testtier.IsFull()); version-- {
+		parentName := t.Name()
+		t.Run(fmt.Sprint(subtestPrefix, version), func(t *testing.T) {
+			t.Cleanup(func() {
+				if _, isSelected := selectingTests.Load(parentName); !isSelected && !t.Skipped() && !t.Failed() {
+					t.Errorf("no fixture called SelectVersion, so the test did not run on protocol version %d", version)
+				}
+			})
+			test(t)
 		})
-		test(t)
-	})
-	if testtier.IsFull() {
-		t.Run("older_version", test)
 	}
 }
 
-// SelectVersion returns protocol.LatestVersion within a subtest "default_version" of RunOnVersions, and otherwise olderVersion.
-func SelectVersion(t testing.TB, olderVersion uint32) uint32 {
-	parentName, _, isDefault := strings.Cut(t.Name(), "/"+defaultSubtestName)
-	isSelected, isRegistered := selections.Load(parentName)
-	if !isDefault || !isRegistered {
-		return olderVersion
+// SelectVersion returns the version of the enclosing subtest of RunOnVersions, if any, but at least minVersion.
+func SelectVersion(t testing.TB, minVersion uint32) uint32 {
+	parentName, suffix, _ := strings.Cut(t.Name(), "/"+subtestPrefix)
+	var version uint32
+	if _, err := fmt.Sscanf(suffix, "%d", &version); err == nil {
+		selectingTests.Store(parentName, true)
 	}
-	isSelected.(*atomic.Bool).Store(true)
-	return protocol.LatestVersion
+	return max(version, minVersion)
 }
 
 // ApplyVersion replaces the genesis version of fixture with the result of SelectVersion, and returns fixture.

@@ -58,6 +58,9 @@ type Config struct {
 	// SyncLog is that of api.Config.
 	SyncLog func()
 	Hooks   Hooks
+
+	// hasLiveEpoch is set if the node verified an epoch that is not read-only before its last restart.
+	hasLiveEpoch bool
 }
 
 // Keys holds the private keys that a node uses. The administration key is never among them.

@@ -71,7 +71,8 @@ func FillGaps(ctx context.Context, config Config, archive io.Reader, isAssumedUn
 // installs a downloaded snapshot as a start does, which adds a gap.
 func useOfflineState(config Config, installsSnapshot bool, use func(*statestore.Store) error) error {
 	n := newOfflineNode(config)
-	err := errors.Join(describeDirectory(n.Config).Migrate(), n.findSelf())
+	_, err := migrateDirectory(n.Config)
+	err = errors.Join(err, n.findSelf())
 	if err == nil {
 		n.blocks, err = blockstore.Open(n.fileSystem, n.getPath(blocksDirectoryName), n.Logger)
 	}

@@ -58,6 +58,9 @@ func (n *node) checkMembership() error {
 			return fmt.Errorf("the stored ledger contradicts epochs_file, so one of them is forged; compare both with other members: %w", err)
 		}
 	}
+	if err := n.checkDeferredMigration(); err != nil {
+		return err
+	}
 	if index := n.findNodeIndex(); index != n.self {
 		n.Logger.Info("restarting in a new role", "node", n.network.GetPeerEpoch().GetMemberName(index))
 		return errRoleChange

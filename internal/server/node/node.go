@@ -61,6 +61,8 @@ type node struct {
 	done         <-chan struct{}
 	closers      []io.Closer // In the order of opening.
 
+	isMigrationDeferred bool // The result of migrateDirectory.
+
 	// fileSystem must carry every write to the data directory except the vote log's, or a backup is inconsistent.
 	fileSystem *backup.FileSystem
 	monitor    *console.Monitor
@@ -181,7 +183,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	if err := n.openDiskMonitor(); err != nil {
 		return stored, err
 	}
-	if err := describeDirectory(n.Config).Migrate(); err != nil {
+	if n.isMigrationDeferred, err = migrateDirectory(n.Config); err != nil {
 		return stored, err
 	}
 	if err := n.findSelf(); err != nil {
@@ -264,7 +266,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			IdentitySigner:         protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
 			AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs, IgnoresStalls: n.IgnoresStalls,
 		},
-		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendEnvelope, ListOtherNodes: n.listTokenPeers, Logger: n.Logger,
+		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendOutboxEnvelope, ListOtherNodes: n.listTokenPeers, Logger: n.Logger,
 		BeforeWrite: func() { n.apiHandler.Load().SyncLog() },
 	}); err != nil {
 		return nil, err

@@ -15,7 +15,8 @@ import (
 // isRestartRequest reports whether err only asks the node to open its components again.
 func isRestartRequest(err error) bool {
 	_, isDiskError := errors.AsType[diskError](err)
-	return !isDiskError && slices.ContainsFunc([]error{snapshot.ErrRestart, clock.ErrStep, errRoleChange, statestore.ErrNeedsReopen}, func(request error) bool { return errors.Is(err, request) })
+	requests := []error{snapshot.ErrRestart, clock.ErrStep, errRoleChange, errMigrationDue, statestore.ErrNeedsReopen}
+	return !isDiskError && slices.ContainsFunc(requests, func(request error) bool { return errors.Is(err, request) })
 }
 
 // reportSyncError stops the node, whichever goroutine saw err. A snapshot's file is discarded after an error instead.

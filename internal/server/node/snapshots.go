@@ -32,8 +32,8 @@ func Run(ctx context.Context, config Config) error {
 	return runAcrossRestarts(ctx, &config)
 }
 
-// runAcrossRestarts opens the components again after each downloaded snapshot, step of the clock, change of role
-// and replacement of entries by the backfill.
+// runAcrossRestarts opens the components again after each downloaded snapshot, step of the clock, change of role,
+// deferred migration and replacement of entries by the backfill.
 func runAcrossRestarts(ctx context.Context, config *Config) error {
 	nodeClock := clock.New(cmp.Or[clock.Host](config.Hooks.HostClock, hostclock.Host{}))
 	for {
@@ -43,6 +43,7 @@ func runAcrossRestarts(ctx context.Context, config *Config) error {
 			return err
 		}
 		config.ProvenEpochs = network.GetProvenEpochs()
+		config.hasLiveEpoch = config.hasLiveEpoch || !network.GetPeerEpoch().IsReadOnly()
 		runtime.GC() // Frees the closed store's account table before the next is loaded.
 	}
 }

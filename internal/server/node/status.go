@@ -66,6 +66,7 @@ func (n *node) publishStatus(now time.Time) {
 		members[n.self].State == protocol.MemberRemoved && members[n.member].State != protocol.MemberRemoved {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, "this secondary node has left the ledger; use another node of the member", true
 	}
+	status = restrictReadOnlyStatus(status, snapshot.epoch)
 	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
 		snapshot.report.Warnings = slices.Concat(snapshot.report.Warnings, snapshot.membershipProblems, snapshot.connectivity.listWarnings())

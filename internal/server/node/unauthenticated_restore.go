@@ -40,7 +40,8 @@ func verifyRestoredLedger(ctx context.Context, config Config) (quarantine *Quara
 	if err := durablefile.Rename(vfs.Default, n.getPath(outboxDirectoryName), n.getPath(UnconfirmedDirectoryName)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	err = errors.Join(describeDirectory(n.Config).Migrate(), n.findSelf())
+	_, err = migrateDirectory(n.Config)
+	err = errors.Join(err, n.findSelf())
 	for _, name := range rebuildableIndexNames {
 		err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 	}

@@ -79,13 +79,19 @@ func (d Directory) ReadVersion() (version int, _ error) {
 }
 
 // Migrate checks the identity, and brings the directory to the build's format. Nothing else may use it meanwhile.
-func (d Directory) Migrate() error {
+func (d Directory) Migrate() error { return d.MigrateTo(firstVersion + len(d.Migrations)) }
+
+// MigrateTo is Migrate, but starts no migration to a format above maxVersion.
+func (d Directory) MigrateTo(maxVersion int) error {
 	storedVersion, err := d.ReadVersion()
 	if err != nil {
 		return err
 	}
 	for index, migration := range d.Migrations {
 		version := firstVersion + index + 1
+		if version > max(storedVersion, maxVersion) {
+			break
+		}
 		if version > storedVersion {
 			err = d.switchVersion(migration, version)
 		}

@@ -34,6 +34,9 @@ func TestMigrationsRunInOrderFromTheStoredVersion(t *testing.T) {
 		}
 	}
 	requireMigration(directory, "prepare 2, clean 2, prepare 3", "disk format 3: injected failure")
+	if err := directory.MigrateTo(2); err != nil {
+		t.Fatalf("MigrateTo(2) reached the failing step of format 3: %v", err)
+	}
 	failingStep = ""
 	requireMigration(directory, "clean 2, prepare 3, clean 3", "<nil>")
 	requireMigration(directory, "clean 2, clean 3", "<nil>")
