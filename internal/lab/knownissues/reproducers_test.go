@@ -76,11 +76,7 @@ func buildEnvironment(t *testing.T) []string {
 	directory := createSharedDirectory(t)
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-C", source, "-o", directory+"/", "./cmd/...").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	environment := append(os.Environ(), "LINDQVIST_BIN="+directory, "LINDQVIST_SOURCE="+source)
-	if released := os.Getenv("LINDQVIST_RELEASED_BINARY"); released != "" {
-		environment = append(environment, "LINDQVIST_RELEASED_BIN="+filepath.Dir(released))
-	}
-	return environment
+	return append(os.Environ(), "LINDQVIST_BIN="+directory, "LINDQVIST_SOURCE="+source)
 }
 
 // createSharedDirectory has a short path for Unix sockets, and lets a node run as another user.
@@ -133,8 +129,8 @@ func TestKnownIssuesStillShow(t *testing.T) {
 					return
 				case notes[name] == "timing":
 					t.Skipf("the bug depends on a race or on latency, and this run exited with %d:\n%s", exitCode, output)
-				case strings.Contains(output, "LINDQVIST_RELEASED_BIN is not set"), strings.Contains(output, "KeyError('LINDQVIST_PREVIOUS_BIN')"):
-					t.Skip("set LINDQVIST_RELEASED_BINARY to the program of release 0.1.0, and LINDQVIST_PREVIOUS_BIN to the directory of those of 0.2.0")
+				case strings.Contains(output, testtier.ReleasesVariable+" is not set"):
+					t.Skip(output)
 				}
 			}
 			require.NotEqual(t, promiseHeldCode, exitCode, "the bug is gone; remove its script and its row in README.md:\n%s", output)

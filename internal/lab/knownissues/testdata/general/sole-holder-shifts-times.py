@@ -1,6 +1,6 @@
 """After the backfill, look-ups and statements are as after a replay, and no peer can alter an entry.
 
-In protocol version 1, the signers prune, and only member-005 keeps all history. The slot of one chain block is lowered in its state/heights.v1 and its chain log,
+On a ledger that began on protocol version 1, the signers prune, and only member-005 keeps all history. The slot of one chain block is lowered in its state/heights.v1 and its chain log,
 with valid checksums, and it hides the certificates of the three blocks before that one. member-004, which has a payment in that block, recovers from a lost disk. With --control no file is altered.
 """
 
@@ -12,7 +12,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "lib"))
 from ceremony_ledger import found_ledger, get_history, wait_for_backfill
-from devnet import IS_CONTROL, create_transfer, get_binary, report_result, require, wait_until
+from devnet import IS_CONTROL, create_transfer, report_result, require, wait_until
 from support import compute_checksum, encode_uint, get_transfer, restart_node, send_transfers_until
 
 NODE, HOLDER, ELEMENT_SIZE_BYTES, RECORD_HEADER_SIZE_BYTES = 4, 5, 64, 16
@@ -50,9 +50,13 @@ def lower_slot(state_directory, position):
 
 
 with found_ledger(6, is_released=True) as devnet:
-    for index, node in enumerate(devnet.nodes):  # The upgrade has no activation.
+    require(wait_until(lambda: devnet.get_status(NODE)["checkpoint"]["height"] > 8, 30), "the chain has no 8 blocks")
+    payment = create_transfer(1)
+    outcome = devnet.submit_transfer(NODE, payment)[1]
+    require(outcome.get("status") == "final", f"the payment is not final: {outcome}")
+    devnet.upgrade_old_ledger()
+    for index, node in enumerate(devnet.nodes):
         devnet.stop_node(index, signal.SIGTERM)
-        node["command"][0] = get_binary()
         if index != HOLDER:
             config_file = devnet.get_path(index, "node.toml")
             config_text = re.sub(r"(?m)^(\[history\]|retention = .*|max_replay_entries = .*)\n", "", config_file.read_text())
@@ -60,10 +64,6 @@ with found_ledger(6, is_released=True) as devnet:
     for index in range(6):
         devnet.start_node(index)
     require(all(map(devnet.wait_until_ready, range(6))), "an upgraded node is not ready")
-    require(wait_until(lambda: devnet.get_status(NODE)["checkpoint"]["height"] > 8, 30), "the chain has no 8 blocks")
-    payment = create_transfer(1)
-    outcome = devnet.submit_transfer(NODE, payment)[1]
-    require(outcome.get("status") == "final", f"the payment is not final: {outcome}")
     devnet.wipe_disk(NODE)
     send_transfers_until(devnet, lambda: all(get_history(devnet, index).get("first_position", 0) > outcome["position"] for index in range(4)))
     restart_node(devnet, HOLDER)  # That empties its caches. A restart after the change would rewrite heights.v1 from the commit records.

@@ -3,7 +3,7 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "lib"))
-from devnet import IS_CONTROL, get_binary, report_result, require, start_devnet
+from devnet import IS_CONTROL, report_result, require, start_devnet
 from messages import build_transaction, build_transfer_message
 
 with start_devnet(4, is_released=True) as devnet:
@@ -11,10 +11,7 @@ with start_devnet(4, is_released=True) as devnet:
     path.write_text(build_transfer_message([build_transaction("RENT")]))
     result = devnet.run_command(0, "transfer", "--file", path, "--reference", "january" if IS_CONTROL else "janUary", is_released=True)
     require(result.returncode == 0, result.stderr)
-    for index in range(4):
-        devnet.stop_node(index)
-        devnet.start_node(index, [get_binary(), *devnet.nodes[index]["command"][1:]])
-        require(devnet.wait_until_ready(index), f"node {index} is not ready after its upgrade")
+    devnet.upgrade_old_ledger()
     result = devnet.run_command(0, "transfer", "--file", path, "--reference", "January")
     print(result.stdout, result.stderr)
     paid_count = sum(entry["type"] == "transfer" and entry["status"] == "final" for entry in devnet.read_ledger(0))

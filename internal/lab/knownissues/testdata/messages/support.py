@@ -49,22 +49,9 @@ def read_events(devnet, index, cursor="0"):
     connection.close()
     return events
 
-def activate_version(devnet, version, voter_count=4, is_released=False):
-    result = devnet.run_command(0, "governance", "propose", "--key", devnet.get_path(0, "keys/administration.key"), "--protocol-version", version, is_released=is_released)
-    require(result.returncode == 0, "propose: " + result.stderr)
-    proposal = re.search("[0-9a-f]{64}", result.stdout).group()
-    for index in range(1, voter_count):
-        result = devnet.run_command(index, "governance", "vote", "--key", devnet.get_path(index, "keys/administration.key"), proposal, is_released=is_released)
-        require(result.returncode == 0, "vote: " + result.stderr)
-        if "Votes:" not in result.stdout:
-            return
-
 def print_result(label, result, limit=400):
     print(f"[{label}] exit={result.returncode} {result.stdout[-limit:].strip()} | {result.stderr[-limit:].strip()}", flush=True)
     return result
-
-def wait_for_version(devnet, version):
-    require(wait_until(lambda: all(devnet.send_request(index, "/v1/network")[1].get("protocol_version") == version for index in range(len(devnet.nodes)) if devnet.is_running(index)), 30), f"version {version} is not active")
 
 def build_recall_message(end_to_end_id):
     return ('<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.056.001.08"><FIToFIPmtCxlReq><Assgnmt><Id>C1</Id>'

@@ -3,7 +3,7 @@
 
 Needs root, nft, ip and unshare, and go for the faster forwarder. The control has the same crash and load without the loss.
 --bbr lets the nodes select BBR, with which the promise holds. --loss-percent N changes the loss.
---no-crash keeps all nodes running, and --previous uses release 0.2.0 from LINDQVIST_PREVIOUS_BIN. The result depends on timing.
+--no-crash keeps all nodes running. The result depends on timing.
 """
 
 import os
@@ -20,8 +20,6 @@ from packet_network import PacketNetwork, enter_namespace
 LOSS_PERCENT = float(sys.argv[sys.argv.index("--loss-percent") + 1]) if "--loss-percent" in sys.argv else 2
 LOSS, CRASHED_NODES = 0 if IS_CONTROL else LOSS_PERCENT / 100, [] if "--no-crash" in sys.argv else [1, 4, 7]
 enter_namespace()
-if "--previous" in sys.argv:
-    os.environ["LINDQVIST_BIN"] = os.environ["LINDQVIST_PREVIOUS_BIN"]
 with start_devnet(10) as devnet:
     network = PacketNetwork(devnet, "harsh")
     if "--bbr" not in sys.argv:

@@ -2,10 +2,9 @@
 """On real TCP with 1% loss between regions, the first bulk request of 5,000 rows of 2 KB can take over 12 s.
 
 Needs root, nft, ip and unshare, and go for the faster forwarder. The control sends 100 rows. --rows N, --loss-percent N and --profile wan|harsh change the case.
---emulated uses the lab's delays, which have no slow start, and --previous release 0.2.0 from LINDQVIST_PREVIOUS_BIN.
+--emulated uses the lab's delays, which have no slow start.
 """
 
-import os
 import sys
 import time
 from pathlib import Path
@@ -23,8 +22,6 @@ def get_option(name, default):
 ROW_COUNT, PROFILE, IS_EMULATED, SENDER = 100 if IS_CONTROL else int(get_option("--rows", 5000)), get_option("--profile", "harsh"), "--emulated" in sys.argv, 8
 LOSS = 0 if IS_EMULATED else float(get_option("--loss-percent", 1)) / 100
 enter_namespace()
-if "--previous" in sys.argv:
-    os.environ["LINDQVIST_BIN"] = os.environ["LINDQVIST_PREVIOUS_BIN"]
 with start_devnet(10, *["--network", PROFILE] * IS_EMULATED, is_lab=IS_EMULATED) as devnet:
     network = None if IS_EMULATED else PacketNetwork(devnet, PROFILE)
     require(IS_EMULATED or network.restart_nodes(), "the nodes are not ready")
