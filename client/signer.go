@@ -201,6 +201,9 @@ func (s *Signer) completeAndSign(operation protocol.Operation, buildErr error) (
 }
 
 func (s *Signer) buildOperation(kind protocol.OperationKind, transfer TransferRequest) (protocol.Operation, error) {
+	if transfer.DuplicateCheck != nil {
+		return protocol.Operation{}, &operationbuilder.FieldError{Field: "duplicate_check", Reason: "CH17", Detail: "only the member's node can check a transfer"}
+	}
 	return s.completeOperation(operationbuilder.BuildOperation(s.epoch, kind, s.member, operationbuilder.Fields(transfer)))
 }
 

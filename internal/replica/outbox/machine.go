@@ -138,8 +138,6 @@ type Machine struct {
 	unproven         []*record               // The records of the current sweep whose markers need a protocol.AttemptProof.
 	sweptHistory     historyState            // Of the last sweep.
 
-	returnCountsByPosition map[uint64]int32 // The returns of the node's member among records, by the position of their original.
-
 	openGroup, writtenGroup *writeGroup
 	lastSegment             uint32
 	segmentCounts           map[uint32]int // The number of records by their firstSegment.
@@ -154,7 +152,6 @@ func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
 		records: map[protocol.OperationKey]*record{}, debits: debitSums{}, forwardedDigests: map[protocol.Hash]bool{},
 		segmentCounts: map[uint32]int{}, coveredRowCounts: map[string]int{}, openGroup: newWriteGroup(0),
-		returnCountsByPosition: map[uint64]int32{},
 	}
 	return m, router, m.restoreRecords(scanLog)
 }

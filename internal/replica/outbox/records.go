@@ -85,7 +85,7 @@ func (m *Machine) addRecord(added *record) *record {
 	case protocol.KindGovernance:
 		m.governanceCounts[key.Member]++
 	case protocol.KindReturn:
-		m.countReturn(added.operation, 1)
+		m.returnCounts[added.operation.Member]++
 	}
 	if key.Member == m.config.Self {
 		m.debits.addDebit(added.operation)
@@ -106,7 +106,7 @@ func (m *Machine) uncountRecord(counted *record) {
 	case protocol.KindGovernance:
 		m.governanceCounts[operation.Member]--
 	case protocol.KindReturn:
-		m.countReturn(operation, -1)
+		m.returnCounts[operation.Member]--
 	}
 	if operation.Member == m.config.Self {
 		m.debits.removeDebit(operation)

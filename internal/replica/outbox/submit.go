@@ -31,8 +31,6 @@ type SubmitOptions struct {
 	Authorize   Authorizer
 	// LimitDefaultExpiry, unless nil, returns the expiry of an operation that states none, or its Err. It is called outside the machine.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
-	// RequiresFirstReturn, unless nil, selects the returns to refuse if their original has another one. It runs in the machine.
-	RequiresFirstReturn func(operation *protocol.Operation) bool
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
 	EndAdmission func()
 }
@@ -42,9 +40,8 @@ type SubmitOptions struct {
 type Submission struct {
 	// Results has one result for each operation. The outcomes are those of the operations' order.
 	Results []Result
-	// Authorize and RequiresFirstReturn may be set before the first Machine.AdmitRows.
-	RequiresFirstReturn func(operation *protocol.Operation) bool
-	Authorize           Authorizer
+	// Authorize may be set before the first Machine.AdmitRows.
+	Authorize Authorizer
 	// LimitDefaultExpiry may be set before the first PrepareRows.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 
@@ -185,7 +182,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	attempt.sizeBytes, attempt.group = operation.GetMaxSizeBytes(), m.openGroup
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), m.checkAttemptExpiry(operation.ExpiresAtMs, times))
 	if err == nil && operation.Kind != protocol.KindTokenRevocation { // That token may have filled the outbox.
-		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation), m.checkFirstReturn(operation, s))
+		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
 	}
 	if err == nil {
 		err = m.authorizeRow(s)

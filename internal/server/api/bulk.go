@@ -17,7 +17,7 @@ import (
 type bulkFormat[T any] struct {
 	arrayName string
 	kind      protocol.OperationKind
-	buildItem func(*T) (protocol.Operation, error)
+	buildItem func(*transferBuilder, *T) (protocol.Operation, error)
 }
 
 // bulkRequest is a decoded list of operations.
@@ -50,10 +50,11 @@ func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request 
 	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), server: s, ignoresFairShare: f.kind.IsDecision()}
 	defer body.permit.Release()
 	request.Body = body
+	builder := &transferBuilder{server: s}
 	return decodeBulk(writer, request, f.arrayName, func(item *T, err error) {
 		var operation protocol.Operation
 		if err == nil {
-			operation, err = f.buildItem(item)
+			operation, err = f.buildItem(builder, item)
 		}
 		if !bulk.options.omitMemos && len(bulk.sealedMemos) < maxSealedMemoCount {
 			bulk.sealedMemos = append(bulk.sealedMemos, newSealedMemo(item, &operation))

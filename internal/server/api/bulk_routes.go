@@ -10,12 +10,12 @@ import (
 )
 
 func (s *server) listBulkRoutes() []route {
-	transfers := bulkFormat[client.TransferRequest]{"transfers", protocol.KindTransfer, s.buildTransfer}
+	transfers := bulkFormat[client.TransferRequest]{"transfers", protocol.KindTransfer, (*transferBuilder).buildTransfer}
 	// A decision does not wait for an original that the node lacks, because that would delay the other items.
-	acceptances := bulkFormat[client.AcceptanceRequest]{"acceptances", protocol.KindAcceptance, func(item *client.AcceptanceRequest) (protocol.Operation, error) {
+	acceptances := bulkFormat[client.AcceptanceRequest]{"acceptances", protocol.KindAcceptance, func(_ *transferBuilder, item *client.AcceptanceRequest) (protocol.Operation, error) {
 		return s.buildLinked(s.findState, protocol.KindAcceptance, operationbuilder.AcceptanceFields(*item).ConvertFields())
 	}}
-	refusals := bulkFormat[client.RefusalRequest]{"refusals", protocol.KindRefusal, func(item *client.RefusalRequest) (protocol.Operation, error) {
+	refusals := bulkFormat[client.RefusalRequest]{"refusals", protocol.KindRefusal, func(_ *transferBuilder, item *client.RefusalRequest) (protocol.Operation, error) {
 		return s.buildLinked(s.findState, protocol.KindRefusal, operationbuilder.RefusalFields(*item).ConvertFields())
 	}}
 	return slices.Concat(transfers.listRoutes(s, "Transfers", client.BulkRequest{}),

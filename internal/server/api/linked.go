@@ -114,6 +114,10 @@ func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKi
 	operation, err = s.buildFromBasis(findOriginal, kind, key, fields)
 	if statestore.IsPruned(err) || client.HasCode(err, client.CodeHistoryPruned) {
 		operation, err = s.buildWithoutBasis(kind, key, fields, err)
+	} else if err == nil && operation.NeedsVersion4() && !s.Network.GetCurrentEpoch().IsVersion4() {
+		err = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the proof of %s is too large before protocol version 4", key.ID)
+	} else if err == nil && kind == protocol.KindReturn {
+		err = s.checkReturn(&operation, fields.AllowsEqualPayments)
 	}
 	return s.sealMemo(operation, err)
 }

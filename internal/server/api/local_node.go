@@ -114,8 +114,9 @@ func (n *localNode) SearchFilteredTransfers(ctx context.Context, query client.Se
 }
 
 func (n *localNode) SubmitTransfers(ctx context.Context, transfers []client.TransferRequest, options client.Options) ([]client.Result, error) {
+	builder := transferBuilder{server: n.server}
 	return n.submitItems(ctx, len(transfers), options, func(index int) (protocol.Operation, error) {
-		return n.buildOperation(protocol.KindTransfer, operationbuilder.Fields(transfers[index]))
+		return builder.buildTransfer(&transfers[index])
 	})
 }
 

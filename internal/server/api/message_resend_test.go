@@ -1,8 +1,6 @@
 package api_test
 
 import (
-	"errors"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -22,10 +20,10 @@ func TestReturnWithoutAReturnIDIsNotPaidAgainUnderANewMessageID(t *testing.T) {
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	message := strings.Replace(formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "<RtrId>R1</RtrId>", "", 1)
 	r.expectReport(r.creditor, message, "ACSC: ACSC/")
-	r.expectReport(r.creditor, strings.Replace(message, "<MsgId>M1", "<MsgId>M2", 1), "a further return needs a RtrId")
+	r.expectReport(r.creditor, strings.Replace(message, "<MsgId>M1", "<MsgId>M2", 1), "already has")
 	r.expectReport(r.creditor, message, "ACSC: ACSC/")
-	r.expectReport(r.creditor, formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "ACSC: ACSC/")
-	require.Equal(t, "2.00", must(r.creditor.GetTransfer(t.Context(), remitter, apitest.FormatUETR(1), client.Options{})).ReturnedAmount)
+	r.expectReport(r.creditor, formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "one of the two has no RtrId")
+	require.Equal(t, "1.00", must(r.creditor.GetTransfer(t.Context(), remitter, apitest.FormatUETR(1), client.Options{})).ReturnedAmount)
 }
 
 func TestEndToEndIDWithAnAttributeIsFoundBySearchesAndReturns(t *testing.T) {
@@ -36,7 +34,7 @@ func TestEndToEndIDWithAnAttributeIsFoundBySearchesAndReturns(t *testing.T) {
 	r.expectReport(r.creditor, formatReturnOf("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>"), "can identify more than one transfer")
 }
 
-func TestReturnWithoutAReturnIDWaitsForAnotherOneInTransit(t *testing.T) {
+func TestConcurrentResendsOfAReturnWithoutAReturnIDPayOnce(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
 	debtor, creditor := ledger.Nodes[0], ledger.Nodes[1]
 	finalizeOperation := func(node *apitest.Node, id string) {
@@ -52,29 +50,18 @@ func TestReturnWithoutAReturnIDWaitsForAnotherOneInTransit(t *testing.T) {
 		return creditor.Client.SubmitMessage(t.Context(), []byte(message), client.MessageOptions{}, client.Options{})
 	}
 
-	errs := make([]error, 8)
+	reports := make([]client.MessageReport, 8)
 	var group sync.WaitGroup
-	for index := range errs {
-		group.Go(func() { _, errs[index] = submitReturn("M"+strconv.Itoa(index), "") })
+	for index := range reports {
+		group.Go(func() { reports[index] = must(submitReturn("M"+strconv.Itoa(index), "")) })
 	}
 	group.Wait()
-	storedIndex := slices.Index(errs, nil)
-	require.NotEqual(t, -1, storedIndex, errs)
-	for index, err := range errs {
-		if index != storedIndex {
-			require.ErrorContains(t, err, "has a return in transit")
-			problem, _ := errors.AsType[*client.Problem](err)
-			require.True(t, problem.IsRetryable)
-		}
+	for _, report := range append(reports, must(submitReturn("M8", "<RtrId>R2</RtrId>"))) {
+		finalizeOperation(creditor, report.Transactions[0].ClearingReference)
 	}
-	must(submitReturn("M"+strconv.Itoa(storedIndex), ""))
-	must(submitReturn("M8", "<RtrId>R2</RtrId>"))
-
-	ledger.FinalizeUntil("two returns are final", func() bool {
-		return must(creditor.Client.GetTransfer(t.Context(), remitter, apitest.FormatUETR(1), client.Options{})).ReturnedAmount == "2.00"
-	})
+	require.Equal(t, "1.00", must(creditor.Client.GetTransfer(t.Context(), remitter, apitest.FormatUETR(1), client.Options{})).ReturnedAmount)
 	_, err := submitReturn("M9", "")
-	require.ErrorContains(t, err, "adding one to the same return pays it again")
+	require.ErrorContains(t, err, "already has")
 }
 
 func TestReturnWithoutAReturnIDIsRefusedAfterAReturnOfAnotherNode(t *testing.T) {
@@ -92,10 +79,11 @@ func TestReturnWithoutAReturnIDIsRefusedAfterAReturnOfAnotherNode(t *testing.T) 
 	s.ExecuteOperations(first)
 
 	resent, _ := newLinkedRequest(2, transfer, "amount", "1.00", "reason", "FOCR", "memo", memo)
-	s.requireResponse("409 retryable", s.creditor, "/v1/returns", resent)
+	s.requireResponse("202 pending", s.creditor, "/v1/returns", resent)
 	s.Commit()
-	s.FinalizeUntil("the outbox has applied the commit", func() bool { return s.sendRequest(s.creditor, "/v1/returns", resent).summary != "409 retryable" })
-	s.requireResponse("422", s.creditor, "/v1/returns", resent)
+	require.Equal(t, "AM05", finalizeOperation(t, s.Ledger, s.creditor, resent["id"]).Reason)
+	resent, _ = newLinkedRequest(4, transfer, "amount", "1.00", "reason", "FOCR", "memo", memo)
+	s.requireResponse("409", s.creditor, "/v1/returns", resent)
 	delete(resent, "memo")
 	s.requireResponse("202 pending", s.creditor, "/v1/returns", resent)
 }

@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -73,10 +72,6 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		problem := newProblem(http.StatusConflict, client.CodeIDConflict, "id: %v", err)
 		problem.Field = "id"
 		return withReason("AM05", problem)
-	case errors.Is(err, outbox.ErrAlreadyReturned):
-		return withReason("AM05", newProblem(http.StatusUnprocessableEntity, client.CodeMessageRefused, "%v, %s", err, paymentfile.RepeatedReturnAdvice))
-	case errors.Is(err, outbox.ErrReturnInTransit):
-		return withReason("AM05", newRefusal(http.StatusConflict, client.CodeNotFinal, "%v, %s", err, paymentfile.RepeatedReturnAdvice))
 	case errors.Is(err, outbox.ErrIDCollision):
 		return withReason("CH16", newFieldProblem(http.StatusUnprocessableEntity, "id", "%v", err))
 	case errors.Is(err, outbox.ErrInvalidExpiry):

@@ -76,7 +76,10 @@ func (s *server) describeStateAtHead(state outbox.State, omitMemo bool) (client.
 		}
 	}
 	if description.Status == client.StatusFinal {
-		if amount := s.Store.GetHead().Records.GetReturnedAmount(operation.Creditor, state.Position); amount > 0 {
+		amount, err := s.sumReturns(operation, state.Position)
+		if err != nil {
+			return description, err
+		} else if amount > 0 {
 			description.ReturnedAmount = s.formatMoney(amount, operation.Currency)
 		}
 	}

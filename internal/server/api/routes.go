@@ -54,6 +54,7 @@ func (s *server) listRoutes() []route {
 		withScope(client.ScopeRead, s.listNodeRoutes()...),
 		withScope(client.ScopeRead, s.listListingRoutes()...),
 		withScope(client.ScopeRead, s.newKeyedDigestRoute()),
+		withScope(client.ScopeSubmit, s.newEqualPaymentsRoute()),
 		s.listMessageRoutes(),
 		s.listOperatorRoutes(),
 		s.listTokenRoutes(),

@@ -18,12 +18,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
 // referenceSchemeVersion must rise with every change to the result of listReferences.
-const referenceSchemeVersion = "3"
+const referenceSchemeVersion = "4"
 
 // NewReferenceFactory returns the statestore.Config.NewReferences that searches need. A change of memoKeys
 // rebuilds the index, since a new key can open memos that were unreadable.
@@ -33,32 +34,35 @@ func NewReferenceFactory(self protocol.MemberIndex, memoKeys [][32]byte) func(*p
 		if err != nil {
 			return memberhistory.References{}, err
 		}
+		index := duplicatecheck.Index{Self: self, Keyring: keyring}
 		return memberhistory.References{
-			Version: referenceSchemeVersion + " " + keyring.GetFingerprint().String(),
-			Extract: func(entry ledger.Entry) []string { return listReferences(keyring, entry.Operation) },
+			Version:         referenceSchemeVersion + " " + keyring.GetFingerprint().String(),
+			Extract:         func(entry ledger.Entry) []string { return listReferences(index, entry, false) },
+			ExtractVersion3: func(entry ledger.Entry) []string { return listReferences(index, entry, true) },
 		}, nil
 	}
 }
 
 // listReferences gives an expiry marker or a cancellation the references of its attempt, and a retry its payment's UETR.
-func listReferences(keyring *memo.Keyring, operation *protocol.Operation) []string {
+func listReferences(index duplicatecheck.Index, entry ledger.Entry, mayPredateVersion4 bool) []string {
+	operation := entry.Operation
 	references, attempt := []string{formatIDReference(operation.ID)}, cmp.Or(operation.DecodeExpiredAttempt(), operation.GetAttempt())
-	endToEndID, uetr := readMemoReferences(keyring, attempt)
+	plaintext := index.OpenISOMemo(attempt)
+	endToEndID, uetr := readMemoReferences(plaintext)
 	if endToEndID != "" {
 		references = append(references, endToEndID)
 	}
 	if id, isID := parseIDReference(uetr); isID && id != attempt.ID && formatIDReference(id) != endToEndID && protocol.IsInRetryChain(id, attempt.ID) {
 		references = append(references, formatIDReference(id))
 	}
-	return references
+	return append(references, index.ListKeys(entry, plaintext, mayPredateVersion4)...)
 }
 
-// readMemoReferences returns the normalized EndToEndId and the UETR in the memo of operation, or "".
-func readMemoReferences(keyring *memo.Keyring, operation *protocol.Operation) (endToEndID, uetr string) {
-	if !keyring.HasPrefix(operation, iso20022.MemoPrefix) {
+// readMemoReferences returns the normalized EndToEndId and the UETR in plaintext, or "".
+func readMemoReferences(plaintext []byte) (endToEndID, uetr string) {
+	if plaintext == nil {
 		return "", ""
 	}
-	plaintext, _ := keyring.Open(operation) // An unreadable memo has neither.
 	endToEndID, uetr = iso20022.FindIdentifiers(plaintext)
 	if endToEndID = normalizeReference(endToEndID); endToEndID == iso20022.NotProvided {
 		endToEndID = ""
@@ -67,7 +71,7 @@ func readMemoReferences(keyring *memo.Keyring, operation *protocol.Operation) (e
 }
 
 func readEndToEndReference(keyring *memo.Keyring, operation *protocol.Operation) string {
-	endToEndID, _ := readMemoReferences(keyring, operation)
+	endToEndID, _ := readMemoReferences(duplicatecheck.Index{Keyring: keyring}.OpenISOMemo(operation))
 	return endToEndID
 }
 

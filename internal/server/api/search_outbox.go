@@ -12,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
@@ -129,7 +130,7 @@ func (s *server) findUnindexedStates(reference string, debtor protocol.MemberInd
 			continue
 		}
 		// A later attempt of an expired ID can have another EndToEndId.
-		endToEndID, uetr := readMemoReferences(s.Keyring, state.Operation)
+		endToEndID, uetr := readMemoReferences(duplicatecheck.Index{Keyring: s.Keyring}.OpenISOMemo(state.Operation))
 		if (isID && id == statedID) || endToEndID == reference || (isInChain && normalizeReference(uetr) == reference) {
 			states = append(states, state)
 		}

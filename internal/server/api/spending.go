@@ -22,7 +22,6 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 		tokenErr = nil // No other node could decide, and every incoming payment would time out.
 	}
 	submitOptions := outbox.SubmitOptions{Refusal: cmp.Or(refusal, tokenErr), LimitDefaultExpiry: s.limitDefaultExpiry}
-	submitOptions.RequiresFirstReturn = s.lacksReturnID
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
 	}

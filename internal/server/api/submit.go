@@ -13,12 +13,16 @@ import (
 )
 
 // buildOperation returns an operation of this node's member, with its memo encrypted.
-func (s *server) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (_ protocol.Operation, err error) {
+func (s *server) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (protocol.Operation, error) {
+	return s.sealMemo(s.buildPlaintextOperation(kind, fields))
+}
+
+func (s *server) buildPlaintextOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (_ protocol.Operation, err error) {
 	fields.Creditor, err = s.resolveIdentifier("creditor", fields.Creditor)
 	if err != nil {
 		return protocol.Operation{}, err
 	}
-	return s.sealMemo(operationbuilder.BuildOperation(s.Network.GetCurrentEpoch(), kind, s.Self, fields))
+	return operationbuilder.BuildOperation(s.Network.GetCurrentEpoch(), kind, s.Self, fields)
 }
 
 // sealMemo encrypts the memo of the result of a builder.
@@ -75,7 +79,7 @@ func (s *server) submitTransfer(writer http.ResponseWriter, request *http.Reques
 }
 
 func (s *server) buildTransfer(transfer *client.TransferRequest) (protocol.Operation, error) {
-	return s.buildOperation(protocol.KindTransfer, operationbuilder.Fields(*transfer))
+	return (&transferBuilder{server: s}).buildTransfer(transfer)
 }
 
 func (s *server) openAccount(writer http.ResponseWriter, request *http.Request) error {

@@ -71,10 +71,7 @@ func (x Index) ListKeys(entry ledger.Entry, isoMemo []byte, mayPredateVersion4 b
 
 // getOwnTransfer returns the member's transfer that operation is or cancels, or nil.
 func (x Index) getOwnTransfer(operation *protocol.Operation) *protocol.Operation {
-	if operation.Kind == protocol.KindCancellation {
-		operation = operation.DecodeCancelledAttempt()
-	}
-	if operation == nil || operation.Kind != protocol.KindTransfer || operation.Member != x.Self {
+	if operation = operation.GetAttempt(); operation.Kind != protocol.KindTransfer || operation.Member != x.Self {
 		return nil
 	}
 	return operation

@@ -38,7 +38,6 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 	}
 	var synced outbox.Signal
 	submission.Authorize, submission.LimitDefaultExpiry = options.Authorize, options.LimitDefaultExpiry
-	submission.RequiresFirstReturn = options.RequiresFirstReturn
 	for !submission.IsComplete() {
 		submission.PrepareRows()
 		s.runStep(func() {

@@ -205,7 +205,7 @@ func (l *Ledger) Commit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	tip := l.chain[len(l.chain)-1]
-	certificate := &protocol.Certificate{Statement: protocol.Statement{Kind: protocol.VoteFinalize, View: protocol.View{Number: tip.Height}, Checkpoint: tip.Checkpoint}}
+	certificate := &protocol.Certificate{Statement: protocol.Statement{Kind: protocol.VoteFinalize, View: protocol.View{Epoch: l.network.GetCurrentEpoch().Number, Number: tip.Height}, Checkpoint: tip.Checkpoint}}
 	for signer := range protocol.MemberIndex(l.network.GetCurrentEpoch().Quorum) {
 		vote := protocol.SignVote(l.network.GenesisHash, signer, protocoltest.GetSigner(signer, "consensus"), certificate.Statement)
 		certificate.Signatures = append(certificate.Signatures, vote.VoteSignature)

@@ -1,0 +1,169 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
+)
+
+// placeholderID stands for the absent ID of a transfer that is only checked.
+const placeholderID = "ffffffff-ffff-ffff-ffff-ffffffffffff"
+
+func (s *server) newDuplicateCheck() *duplicatecheck.Check {
+	return duplicatecheck.NewCheck(duplicatecheck.Index{Self: s.Self, Keyring: s.Keyring}, s.Network, s.Store)
+}
+
+// transferBuilder builds the transfers of one request, whose duplicate checks share a checkpoint.
+type transferBuilder struct {
+	server *server
+	check  *duplicatecheck.Check // Nil until a transfer needs it.
+}
+
+// buildTransfer is server.buildOperation, with the duplicate check that transfer asks for.
+func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (protocol.Operation, error) {
+	operation, err := b.server.buildPlaintextOperation(protocol.KindTransfer, operationbuilder.Fields(*transfer))
+	if err == nil && transfer.DuplicateCheck != nil {
+		return b.sealCheckedTransfer(operation, *transfer.DuplicateCheck)
+	}
+	return b.server.sealMemo(operation, err)
+}
+
+func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, options client.DuplicateCheck) (protocol.Operation, error) {
+	payment, err := b.checkTransfer(&operation, options)
+	if payment != nil {
+		err = newEqualPaymentProblem("the transfer %s; if it is a new payment, allow equal payments", b.server.describeEqualPayment(payment))
+	}
+	return b.server.sealMemo(operation, b.server.refuseUnlessRepeat(&operation, err))
+}
+
+func (b *transferBuilder) checkTransfer(operation *protocol.Operation, options client.DuplicateCheck) (*duplicatecheck.Payment, error) {
+	if b.check == nil {
+		b.check = b.server.newDuplicateCheck()
+	}
+	payment, err := b.check.CheckTransfer(operation, options)
+	return payment, convertCheckError(err)
+}
+
+// appendEqualPayment appends the payment because of which transfer, which has index in its request, would be refused.
+func (b *transferBuilder) appendEqualPayment(payments []client.EqualPayment, index int, transfer client.TransferRequest) ([]client.EqualPayment, error) {
+	transfer.ID, transfer.DuplicateCheck = cmp.Or(transfer.ID, placeholderID), cmp.Or(transfer.DuplicateCheck, &client.DuplicateCheck{})
+	operation, err := b.server.buildPlaintextOperation(protocol.KindTransfer, operationbuilder.Fields(transfer))
+	if err != nil {
+		problem := *b.server.convertToProblem(b.server.getReadiness().replaceStaleError(err))
+		problem.Detail = fmt.Sprintf("transfers.%d: %s", index, problem.Detail)
+		return nil, &problem
+	}
+	payment, err := b.checkTransfer(&operation, *transfer.DuplicateCheck)
+	if payment == nil {
+		return payments, err
+	}
+	description := b.server.describeEqualPayment(payment)
+	description.Index = index
+	return append(payments, description), nil
+}
+
+// checkReturn gives operation, whose memo is plaintext, its fingerprint, and fails if it may repeat an earlier return.
+func (s *server) checkReturn(operation *protocol.Operation, allowsEqual bool) error {
+	payment, err := s.newDuplicateCheck().CheckReturn(operation, allowsEqual)
+	if payment != nil {
+		err = newEqualPaymentProblem("the transfer already has the return %s of %s, which was paid at %s, and one of the two has no RtrId; "+
+			"if this is a new return, allow equal payments", payment.Operation.ID, s.formatMoney(payment.Operation.Amount, operation.Currency),
+			s.Network.GetSlotTime(payment.Slot).Format(time.RFC3339))
+	}
+	return s.refuseUnlessRepeat(operation, convertCheckError(err))
+}
+
+// refuseUnlessRepeat returns refusal, unless the ID of operation is known. The outbox then responds with its state or a conflict.
+func (s *server) refuseUnlessRepeat(operation *protocol.Operation, refusal error) error {
+	if refusal != nil {
+		if _, err := s.findState(operation.GetKey()); err == nil {
+			return nil
+		}
+	}
+	return refusal
+}
+
+func convertCheckError(err error) error {
+	if errors.Is(err, duplicatecheck.ErrUnavailable) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
+	}
+	return err
+}
+
+func newEqualPaymentProblem(format string, arguments ...any) *client.Problem {
+	return withReason("AM05", newProblem(http.StatusConflict, client.CodeEqualPayment, format, arguments...))
+}
+
+func (s *server) describeEqualPayment(payment *duplicatecheck.Payment) client.EqualPayment {
+	description := client.EqualPayment{
+		ID: payment.Operation.ID.String(), Status: client.StatusFinal, Position: payment.Position,
+		Time: s.Network.GetSlotTime(payment.Slot), HasOrigin: payment.HasOrigin,
+	}
+	if payment.IsReserved {
+		description.Status = client.StatusReserved
+	}
+	return description
+}
+
+// sumReturns returns the sum of the returns of transfer, which is final at position. Once the ledger has evicted that
+// sum, only the history of a party has it.
+func (s *server) sumReturns(transfer *protocol.Operation, position uint64) (uint64, error) {
+	records := s.Store.GetHead().Records
+	if records.HasReturnedAmount(transfer.Creditor, position) || !memberhistory.IsParty(s.Self, transfer) {
+		return records.GetReturnedAmount(transfer.Creditor, position), nil
+	}
+	total, err := s.newDuplicateCheck().SumReturns(transfer.Creditor, position)
+	return total, convertCheckError(err)
+}
+
+func (s *server) newEqualPaymentsRoute() route {
+	return route{id: "findEqualPayments", method: http.MethodPost, path: "/v1/transfers/equal", handle: s.findEqualPayments,
+		summary: "List the transfers that their duplicate check would refuse, and send none", request: client.BulkRequest{}, response: client.EqualPaymentList{}}
+}
+
+// findEqualPayments needs the scope submit, because it can confirm a guessed memo as a submission can.
+func (s *server) findEqualPayments(writer http.ResponseWriter, request *http.Request) error {
+	if _, err := s.checkSynced(); err != nil {
+		return err
+	}
+	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), server: s}
+	defer body.permit.Release()
+	request.Body = body
+	builder, payments, index := transferBuilder{server: s}, []client.EqualPayment{}, 0
+	var firstErr error
+	err := decodeBulk(writer, request, "transfers", func(transfer *client.TransferRequest, err error) {
+		if firstErr = cmp.Or(firstErr, err); firstErr == nil {
+			payments, firstErr = builder.appendEqualPayment(payments, index, *transfer)
+		}
+		index++
+	})
+	if err = cmp.Or(err, firstErr); err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, &client.EqualPaymentList{EqualPayments: payments})
+}
+
+// FindEqualPayments is that of client.Client.
+func (s *server) FindEqualPayments(ctx context.Context, transfers []client.TransferRequest) (payments []client.EqualPayment, _ error) {
+	builder := transferBuilder{server: s}
+	_, err := s.checkSynced()
+	for index := 0; index < len(transfers) && err == nil; index++ {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		payments, err = builder.appendEqualPayment(payments, index, transfers[index])
+	}
+	if err != nil {
+		return nil, s.convertToProblem(err)
+	}
+	return payments, nil
+}
