@@ -55,6 +55,7 @@ type Spec struct {
 	Retention           time.Duration
 	MaxReplayEntryCount uint64
 	VoteDissemination   voterelay.Mode
+	UsesDatagrams       *bool // Nil keeps the default of peer.datagrams.
 
 	// BalancesFile and WriteBalances are those of devnet.Layout.
 	BalancesFile  string
@@ -103,6 +104,9 @@ func (s *Spec) buildOptions() devnet.Options {
 
 func (s *Spec) adjustConfig(directory string, file *config.File) error {
 	file.Consensus.VoteDissemination = s.VoteDissemination.String()
+	if s.UsesDatagrams != nil {
+		file.Peer.UsesDatagrams = *s.UsesDatagrams
+	}
 	file.History.MaxReplayEntries = cmp.Or(s.MaxReplayEntryCount, file.History.MaxReplayEntries)
 	if s.Retention != 0 {
 		file.History.Retention = s.Retention.String()

@@ -53,6 +53,7 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 		DataDirectory:     r.resolveRequiredPath("data_directory", f.DataDirectory),
 		Keys:              r.readKeys(f),
 		PeerListenAddress: f.Peer.ListenAddress,
+		UsesDatagrams:     f.Peer.UsesDatagrams,
 		APIListenAddress:  f.API.ListenAddress,
 		APIToken:          readFileAtKey(r, "api.token_file", f.API.TokenFile, ReadToken),
 		TokensDirectory:   r.resolveRequiredPath("api.tokens_directory", f.API.TokensDirectory),

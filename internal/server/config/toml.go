@@ -26,6 +26,9 @@ import (
 const (
 	FileName                = "node.toml"
 	DefaultAPIListenAddress = "127.0.0.1:8480"
+	// DefaultUsesDatagrams is the default of peer.datagrams. They cut the p99 on lossy long paths from over 7 s to 3 s, but
+	// are off because they are not yet as good as TCP on full links. Turn them on where links have spare capacity (journal/datagrams.md).
+	DefaultUsesDatagrams = false
 )
 
 // File is the content of a configuration file. node.toml.tmpl documents each key.
@@ -45,6 +48,7 @@ type File struct {
 	} `toml:"keys"`
 	Peer struct {
 		ListenAddress string `toml:"listen_address"`
+		UsesDatagrams bool   `toml:"datagrams"`
 	} `toml:"peer"`
 	API struct {
 		ListenAddress      string `toml:"listen_address"`
@@ -77,6 +81,7 @@ type File struct {
 func GetDefaultFile() File {
 	file := File{GenesisFile: "genesis.json", BalancesFile: "opening-balances.csv", DataDirectory: "data"}
 	file.SetKeyDirectory(KeyDirectoryName)
+	file.Peer.UsesDatagrams = DefaultUsesDatagrams
 	file.API.ListenAddress, file.API.TokenFile, file.API.TokensDirectory = DefaultAPIListenAddress, "api.token", "tokens"
 	file.Consensus.StallTimeout = consensus.DefaultStallTimeout.String()
 	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()
@@ -131,6 +136,7 @@ var fileTemplate = template.Must(template.New(FileName).Funcs(template.FuncMap{
 		encoded, err := json.Marshal(value)
 		return string(encoded), err
 	},
+	"isDefaultDatagrams":     func(usesDatagrams bool) bool { return usesDatagrams == DefaultUsesDatagrams },
 	"isDefaultIDFilterLimit": func(limitMiB int) bool { return limitMiB<<20 == idindex.DefaultMaxFilterSizeBytes },
 }).Parse(templateText))
 

@@ -34,8 +34,10 @@ type Config struct {
 	DataDirectory string
 
 	PeerListenAddress string
-	APIListenAddress  string
-	APIToken          string
+	// UsesDatagrams also binds the UDP port of PeerListenAddress, for the messages of allowsDatagrams.
+	UsesDatagrams    bool
+	APIListenAddress string
+	APIToken         string
 	// TokensDirectory holds the named tokens. It is outside DataDirectory.
 	TokensDirectory string
 	// APICertificate is nil for cleartext, which only a loopback address may use.

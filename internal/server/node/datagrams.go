@@ -17,3 +17,10 @@ func allowsDatagrams(messageType protocol.MessageType) bool {
 	}
 	return messageType == submission.BatchMessageType
 }
+
+func (c *Config) selectDatagramFilter() func(protocol.MessageType) bool {
+	if !c.UsesDatagrams {
+		return nil
+	}
+	return allowsDatagrams
+}

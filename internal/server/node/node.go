@@ -224,6 +224,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 func (n *node) openNetwork() (err error) {
 	n.transport, err = transport.Listen(transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
+		AllowsDatagrams:      n.selectDatagramFilter(),
 		OptionalMessageTypes: optionalMessageTypes, IsReplacedKey: n.isReplacedKey, HandleHandoff: n.handleReplacedNodeFrame,
 		Dial: n.Hooks.Dial, WrapListener: n.Hooks.WrapListener, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,
 	})

@@ -37,7 +37,7 @@ type engine struct {
 	unchargedBytes int                 // Sent, but not yet reported to the pacer.
 	wakeAt         time.Duration       // When writeBatch must run next.
 	queuedBytes    int
-	// burstLossUntil is set when a message lost more than its parity on a path without congestion.
+	// burstLossUntil is set when a path without congestion has lost burstLossCount packets in a row.
 	burstLossUntil time.Duration
 	// unreferencedSample is a sample of aggregate that still needs its reference pings.
 	unreferencedSample *ratecontrol.Sample

@@ -26,6 +26,8 @@ const (
 	maxInFlightDistance = windowSize - 512
 	// On average, one in meanSkipDistance packet numbers is not used. A peer that acknowledges it hides losses.
 	meanSkipDistance = 256
+	// Independent loss almost never drops burstLossCount packets in a row.
+	burstLossCount = 6
 )
 
 // recovery matches a session's packets with their acknowledgments.
@@ -34,6 +36,7 @@ type recovery struct {
 	skippedNumbers                             []uint64     // The latest ones, in ascending order.
 	unresolved                                 []sentPacket // In ascending order.
 	inFlightBytes, acknowledgedBytes           int
+	consecutiveLossCount                       int
 	latestQueueDelay                           time.Duration
 	lastSentAt                                 time.Duration
 	latestAckSentAt                            time.Duration // On the peer's clock.
@@ -206,7 +209,11 @@ func (s *Session) resolvePacket(packet *sentPacket, isLost bool, now time.Durati
 	}
 	if isLost {
 		s.engine.metrics.lostPackets.Inc()
+		if s.consecutiveLossCount++; s.consecutiveLossCount == burstLossCount && !s.controller.IsCongested(now) {
+			s.engine.burstLossUntil = now + burstLossMemory
+		}
 	} else {
+		s.consecutiveLossCount = 0
 		s.acknowledgedBytes = min(s.acknowledgedBytes+packet.sizeBytes, maxWindowBytes)
 	}
 	s.recordPathOutcome(packet, isLost, now)
@@ -253,9 +260,6 @@ func (s *Session) retransmitGroup(message *outgoingMessage, groupIndex int, now 
 	if message.retransmittedCount > maxRetransmissionFactor*(message.dataCount+message.parityCount)*message.groupCount {
 		s.hasExcessiveLoss = true
 		s.scheduleControl(now)
-	}
-	if !s.controller.IsCongested(now) {
-		s.engine.burstLossUntil = now + burstLossMemory
 	}
 }
 
