@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -24,7 +25,12 @@ const (
 // GetUplink implements protocol.UplinkView.
 func (t *Transport) GetUplink() protocol.Uplink {
 	now := time.Now()
-	return protocol.Uplink{BytesPerSecond: int(t.pacer.GetRate(now)), Lateness: t.pacer.GetLateness(now)}
+	rate, lateness := t.pacer.GetRate(now), t.pacer.GetLateness(now)
+	if t.endpoint != nil { // Datagrams yield to a queue before it is long enough for the pacer to notice.
+		datagramRate, datagramLateness := t.endpoint.GetUplink()
+		rate, lateness = cmp.Or(rate, datagramRate), max(lateness, datagramLateness)
+	}
+	return protocol.Uplink{BytesPerSecond: int(rate), Lateness: lateness}
 }
 
 // getDueTime returns the rank of a frame on a full uplink. Far peers come first, so that all copies of a block arrive together.

@@ -70,6 +70,17 @@ func (e *Endpoint) Close() error {
 // GetReceiveBufferBytes returns what the kernel has granted of SocketBufferBytes.
 func (e *Endpoint) GetReceiveBufferBytes() int { return e.socket.receiveBufferBytes }
 
+// GetUplink returns the rate of all sessions together, or zero if the link has not been full recently, and the
+// time by which that rate has made messages miss their dueAt.
+func (e *Endpoint) GetUplink() (bytesPerSecond float64, lateness time.Duration) {
+	e.updateEngine(func(now time.Duration) {
+		if lateness = max(0, e.engine.lateUntil-now); e.engine.aggregate.IsCongested(now) {
+			bytesPerSecond = e.engine.aggregate.GetRate()
+		}
+	})
+	return bytesPerSecond, lateness
+}
+
 // updateEngine runs update under the lock, and then starts the work that update has caused.
 func (e *Endpoint) updateEngine(update func(now time.Duration)) {
 	e.mutex.Lock()

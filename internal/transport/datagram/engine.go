@@ -37,6 +37,8 @@ type engine struct {
 	unchargedBytes int                 // Sent, but not yet reported to the pacer.
 	wakeAt         time.Duration       // When writeBatch must run next.
 	queuedBytes    int
+	// lateUntil is when the lateness of Endpoint.GetUplink has decayed to zero.
+	lateUntil time.Duration
 	// burstLossUntil is set when a path without congestion has lost burstLossCount packets in a row.
 	burstLossUntil time.Duration
 	// unreferencedSample is a sample of aggregate that still needs its reference pings.

@@ -202,7 +202,12 @@ func (s *Session) getSendTime(now time.Duration, isUrgent bool) time.Duration {
 	if sendAt := s.controller.GetSendTime(now, pathAdvanceBytes); sendAt > now {
 		return sendAt
 	}
-	return s.engine.aggregate.GetSendTime(now, aggregateAdvanceBytes)
+	e := s.engine
+	sendAt := e.aggregate.GetSendTime(now, aggregateAdvanceBytes)
+	if sendAt > now && !isUrgent { // A wait before the busy time was for the session's own path.
+		e.lateUntil = max(e.lateUntil, now+min(now-s.getRank(now), e.aggregate.GetBusyTime(now)))
+	}
+	return sendAt
 }
 
 func (s *Session) writeSymbol(batch *sendBatch, now time.Duration, message *outgoingMessage, position int, kind packetKind) {

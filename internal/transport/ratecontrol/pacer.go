@@ -35,6 +35,9 @@ func (c *Controller) GetSendTime(now time.Duration, advanceBytes int) time.Durat
 	return now + pacingQuantum + c.getTransmissionTime(-availableBytes)
 }
 
+// GetBusyTime returns for how long packets have left at the full rate.
+func (c *Controller) GetBusyTime(now time.Duration) time.Duration { return now - c.pacer.idleAt }
+
 func (c *Controller) getTransmissionTime(sizeBytes float64) time.Duration {
 	return time.Duration(sizeBytes / c.rate * float64(time.Second))
 }
