@@ -123,11 +123,11 @@ func decodeEntry(record *history.Record, entry *client.Entry) history.Entry {
 	if entry.Position != nil {
 		result.Position = *entry.Position
 	}
-	if entry.RetryOf != nil {
-		result.Predecessor = *entry.RetryOf + 1
-	}
 	hashErr := decodeHash(&result.OperationHash, entry.OperationHash)
 	decoded, err := decodeTransfer(record.Workload, &entry.Operation)
+	if decoded.Status == history.StatusExpired {
+		decoded.Outcome, decoded.Link = history.OutcomeExpired, history.Link(slices.Index(history.LinkTypes, entry.Type))
+	}
 	switch err = errors.Join(err, hashErr); {
 	case hashErr == nil && (isExpectedNonTransfer(record, &entry.Operation) || isExpectedMarker(record.Workload, &entry.Operation)):
 	case err != nil:

@@ -113,7 +113,7 @@ func (r *replay) checkUnreachedSamples() {
 
 func (r *replay) checkPositions() {
 	for _, sample := range r.positions {
-		if entry := r.consumptions[sample.Number]; entry.Status != StatusCommitted || uint64(entry.Position) != sample.Position {
+		if entry := r.consumptions[sample.Number]; entry.Status == StatusNotSent || uint64(entry.Position) != sample.Position {
 			r.AddViolation(RuleWrongResponse, "%s was reported as pruned at position %d, which holds no such entry", r.Workload.GetID(sample.Number), sample.Position)
 		}
 	}
@@ -133,7 +133,7 @@ func (r *replay) checkExpiryEvents() []bool {
 	return expiredNumbers
 }
 
-// checkAbsence checks an expired ID. The workload never makes a second attempt after an expiry.
+// checkAbsence checks an expired ID.
 func (r *replay) checkAbsence(number uint32) {
 	if entry := r.consumptions[number]; entry.Status == StatusCommitted {
 		r.AddViolation(RuleExpiredButPresent, "%s was reported as expired, but has position %d", r.Workload.GetID(number), entry.Position)
@@ -143,9 +143,6 @@ func (r *replay) checkAbsence(number uint32) {
 func (r *replay) checkResponse(index uint32, expiredNumbers []bool) {
 	request, response := &r.Workload.Requests[index], r.Responses[index]
 	entry := r.consumptions[request.Number]
-	for entry.previous != nil && response.Position < entry.Position {
-		entry = *entry.previous
-	}
 	isPresent := entry.Status == StatusCommitted
 	hasContent := entry.isAccepted && r.Workload.Requests[entry.requestIndex].Content == request.Content
 	switch response.Status {
@@ -157,7 +154,7 @@ func (r *replay) checkResponse(index uint32, expiredNumbers []bool) {
 				r.Workload.GetID(request.Number), response.Outcome, response.Position, entry.Outcome, entry.Position, hasContent)
 		}
 	case StatusAcknowledged:
-		if !isPresent && !expiredNumbers[request.Number] {
+		if entry.Status == StatusNotSent && !expiredNumbers[request.Number] {
 			r.AddViolation(RuleLostTransfer, "%s was acknowledged, but has no entry and did not expire", r.Workload.GetID(request.Number))
 		}
 	case StatusExpired:

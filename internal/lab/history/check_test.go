@@ -107,10 +107,10 @@ func (r *run) dropLastEntry() uint32 {
 	return last.Number
 }
 
-// repeatEntry appends a copy of an entry that names the original, and returns the copy.
+// repeatEntry appends a copy of an entry, and returns the copy.
 func (r *run) repeatEntry(kind workload.Kind, outcome Outcome) *Entry {
 	entry := *r.findUnrepeated(kind, outcome)
-	entry.Position, entry.Predecessor = uint64(len(r.order)), entry.Position+1
+	entry.Position = uint64(len(r.order))
 	r.order = append(r.order, entry)
 	return &r.order[entry.Position]
 }
@@ -144,10 +144,9 @@ var plantedDefects = []struct {
 	}, []Rule{RuleDivergence, RuleWrongResponse, RuleWrongEvent}},
 	{"lost final transfer", func(r *run) { r.dropLastEntry() }, []Rule{RuleLostTransfer}},
 	{"lost acknowledged transfer", func(r *run) { r.Responses[r.dropLastEntry()] = Response{Status: StatusAcknowledged} }, []Rule{RuleLostTransfer}},
-	{"retry paid twice", func(r *run) { r.repeatEntry(workload.KindOrdinary, OutcomeApplied).Predecessor = 0 }, []Rule{RuleDuplicateID}},
-	{"retry that names a payment", func(r *run) { r.repeatEntry(workload.KindOrdinary, OutcomeApplied) }, []Rule{RuleDuplicateID}},
-	{"retry that names a rejection", func(r *run) { r.repeatEntry(workload.KindDoubleSpend, OutcomeInsufficientFunds) }, nil},
-	{"rejected twice", func(r *run) { r.repeatEntry(workload.KindDoubleSpend, OutcomeInsufficientFunds).Predecessor = 0 }, []Rule{RuleDuplicateID}},
+	{"retry paid twice", func(r *run) { r.repeatEntry(workload.KindOrdinary, OutcomeApplied) }, []Rule{RuleDuplicateID}},
+	{"expired after its payment", func(r *run) { r.repeatEntry(workload.KindOrdinary, OutcomeApplied).Outcome = OutcomeExpired }, []Rule{RuleDuplicateID}},
+	{"rejected twice", func(r *run) { r.repeatEntry(workload.KindDoubleSpend, OutcomeInsufficientFunds) }, []Rule{RuleDuplicateID}},
 	{"refused but applied", func(r *run) { *r.getOrdinaryResponse() = Response{Status: StatusRefused} }, []Rule{RuleUnsentTransfer}},
 	{"conflict but applied", func(r *run) { *r.getOrdinaryResponse() = Response{Status: StatusConflict} }, []Rule{RuleUnsentTransfer, RuleWrongResponse}},
 	{"changed amount", func(r *run) { r.order[len(r.order)-1].Amount-- }, []Rule{RuleUnsentTransfer, RuleWrongResponse}},

@@ -21,6 +21,7 @@ const (
 	OutcomeNotReserved           Outcome = 17
 	OutcomeOriginalNotProven     Outcome = 18
 	OutcomeReturnExceedsOriginal Outcome = 19
+	OutcomeExpired               Outcome = 22
 )
 
 func (o Outcome) String() string {
@@ -80,8 +81,6 @@ type Entry struct {
 	Link          Link // Unless LinkNone, Number is that of the original transfer.
 	OperationHash [32]byte
 	LeafSlot      uint64
-	// Predecessor is retry_of plus one, or 0.
-	Predecessor uint64
 }
 
 // CheckpointSample is a checkpoint that an honest node reported.

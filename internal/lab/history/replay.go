@@ -7,14 +7,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
 )
 
-// consumption is the entry of one ID. Its Status is StatusCommitted once the replay has met it.
+// consumption is the entry of one ID. Its Status is StatusCommitted or StatusExpired once the replay has met it.
 type consumption struct {
 	Response
 	// requestIndex is the first accepted request with the entry's content, if isAccepted.
 	requestIndex uint32
 	isAccepted   bool
-	// previous is the rejection that the entry retries, or nil.
-	previous *consumption
 }
 
 // replay is the checker's state after a prefix of the final order.
@@ -73,7 +71,9 @@ func (r *replay) applyEntry(entry *Entry) {
 	}
 	event := Event{Response{Position: uint32(r.tree.size), Status: StatusCommitted, Outcome: entry.Outcome, Link: entry.Link}, entry.Number}
 	switch {
-	case entry.Number == UnknownNumber:
+	case entry.Number == UnknownNumber, entry.Outcome == OutcomeExpired && entry.Link != LinkNone:
+	case entry.Outcome == OutcomeExpired:
+		r.consumeID(entry, Response{Position: event.Position, Status: StatusExpired})
 	case entry.Link != LinkNone:
 		r.applyLinked(entry, event)
 	default:
@@ -85,12 +85,9 @@ func (r *replay) applyEntry(entry *Entry) {
 	r.checkStateSamples()
 }
 
-// consumeID checks that the entry is the first with its ID or names its rejection, and that a node may have accepted it.
+// consumeID checks that the entry is the first with its ID, and that a node may have accepted it.
 func (r *replay) consumeID(entry *Entry, response Response) {
-	var previous *consumption
-	if earlier := r.consumptions[entry.Number]; earlier.Outcome == OutcomeInsufficientFunds && entry.Predecessor == uint64(earlier.Position)+1 {
-		previous = new(earlier)
-	} else if earlier.Status == StatusCommitted {
+	if earlier := r.consumptions[entry.Number]; earlier.Status != StatusNotSent {
 		r.AddViolation(RuleDuplicateID, "%s has positions %d and %d", r.Workload.GetID(entry.Number), earlier.Position, response.Position)
 		return
 	}
@@ -102,7 +99,7 @@ func (r *replay) consumeID(entry *Entry, response Response) {
 		r.AddViolation(RuleUnsentTransfer, "position %d holds %s with %+v, which was never sent or only refused",
 			response.Position, r.Workload.GetID(entry.Number), entry.Content)
 	}
-	r.consumptions[entry.Number] = consumption{response, requestIndex, isAccepted, previous}
+	r.consumptions[entry.Number] = consumption{response, requestIndex, isAccepted}
 }
 
 // findRequest returns the first matching request with a number, or else the number.

@@ -1,7 +1,6 @@
 package promisecheck
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
@@ -35,10 +35,10 @@ var promises = []promise{
 	{"stall", "Without a quorum nothing is finalized, and new transfers are refused", (*checker).checkStalls},
 	{"acknowledged", "An acknowledged transfer becomes terminal with no further submission", (*checker).checkAcknowledgements},
 	{"exactly-once", "A repeat never pays twice, and a refusal consumes no ID", (*checker).checkIDs},
-	{"expiry", "An attempt executes only until its expiry, and expires only with a marker", (*checker).checkExpiries},
-	{"attempts", "An ID that was reported expired is unpaid, until an explicit new attempt", (*checker).checkAttempts},
-	{"retry-lookups", "A lookup with retry_of reports no earlier unpaid attempt, and its 404 is true", (*checker).checkRetryLookups},
-	{"revoked-key", "Attempts expire while their member has no payment key", (*checker).checkMarkersWithoutKey},
+	{"expiry", "An attempt executes only until its expiry, and expires only with an entry", (*checker).checkExpiries},
+	{"one-outcome", "All terminal answers for an ID are equal, at every node, forever", (*checker).checkPermanence},
+	{"retry-id", "An unpaid outcome states the documented retry_id, and no other status has one", (*checker).checkRetryIDs},
+	{"revoked-key", "In protocol version 3, attempts expire while their member has no payment key", (*checker).checkMarkersWithoutKey},
 	{"tokens", "A token pays until its revocation, and at no node 12 s after that succeeded", (*checker).checkTokens},
 	{"decisions", "Exactly one acceptance, refusal or timely timeout ends a reservation", (*checker).checkDecisions},
 	{"returns", "Only a paid transfer is returned or recalled, and never above its amount", (*checker).checkReturns},
@@ -58,16 +58,15 @@ var promises = []promise{
 type checker struct {
 	*record
 	replay
-	schedules        []nodeSchedule
-	entriesByID      map[uuid.UUID]*entry
-	firstEntriesByID map[uuid.UUID]*entry   // They differ from entriesByID after a retry.
-	markersByID      map[uuid.UUID][]*entry // By the ID of the expired transfer.
-	responsesByID    map[uuid.UUID][]*response
-	memberIndexes    map[string]int // Of the honest members.
+	schedules     []nodeSchedule
+	entriesByID   map[uuid.UUID]*entry
+	markersByID   map[uuid.UUID][]*entry // By the ID of the expired transfer.
+	responsesByID map[uuid.UUID][]*response
+	memberIndexes map[string]int // Of the honest members.
 	// checkpointsByNode are in order of arrival, like record.checkpoints after newChecker.
 	checkpointsByNode [][]checkpointReport
-	// version1Size counts the entries of protocol version 1.
-	version1Size int64
+	// version4Position is that of the first entry that only protocol version 4 can have, or the size of the ledger.
+	version4Position int64
 	// sizesBefore caches the results of getSizeBefore.
 	sizesBefore map[time.Time]int64
 	verdict     Verdict
@@ -76,8 +75,7 @@ type checker struct {
 func newChecker(r *record) *checker {
 	c := &checker{
 		record: r, replay: replayLedger(r), schedules: buildSchedules(r), entriesByID: map[uuid.UUID]*entry{}, markersByID: map[uuid.UUID][]*entry{},
-		firstEntriesByID: map[uuid.UUID]*entry{},
-		responsesByID:    map[uuid.UUID][]*response{}, memberIndexes: map[string]int{}, checkpointsByNode: make([][]checkpointReport, r.nodeCount), sizesBefore: map[time.Time]int64{},
+		responsesByID: map[uuid.UUID][]*response{}, memberIndexes: map[string]int{}, checkpointsByNode: make([][]checkpointReport, r.nodeCount), sizesBefore: map[time.Time]int64{},
 	}
 	for _, member := range r.honestMembers {
 		c.memberIndexes[devnet.GetMemberName(member)] = member
@@ -86,15 +84,16 @@ func newChecker(r *record) *checker {
 	for _, item := range r.checkpoints {
 		c.checkpointsByNode[item.node] = append(c.checkpointsByNode[item.node], item)
 	}
+	c.version4Position = int64(len(r.ledger))
 	for index := range r.ledger {
 		item := &r.ledger[index]
-		if !item.isVersion2 {
-			c.version1Size++
+		if item.status == client.StatusExpired || item.getKind() == kindCancellation {
+			c.version4Position = min(c.version4Position, int64(index))
 		}
 		if item.isExpiryMarker {
 			c.markersByID[item.getMarkedID()] = append(c.markersByID[item.getMarkedID()], item)
-		} else if c.isHonestDebtor(item.content) && (c.entriesByID[item.id] == nil || item.isAfterEntry(c.entriesByID[item.id])) {
-			c.entriesByID[item.id], c.firstEntriesByID[item.id] = item, cmp.Or(c.firstEntriesByID[item.id], item)
+		} else if c.isHonestDebtor(item.content) && c.entriesByID[item.id] == nil {
+			c.entriesByID[item.id] = item
 		}
 	}
 	for index := range r.responses {
@@ -102,6 +101,14 @@ func newChecker(r *record) *checker {
 		c.responsesByID[item.request.id] = append(c.responsesByID[item.request.id], item)
 	}
 	return c
+}
+
+// findOutcome returns the entry of id, or else its expiry marker, or nil.
+func (c *checker) findOutcome(id uuid.UUID) *entry {
+	if markers := c.markersByID[id]; len(markers) > 0 && c.entriesByID[id] == nil {
+		return markers[0]
+	}
+	return c.entriesByID[id]
 }
 
 func checkRecord(r *record) (verdicts []Verdict) {
@@ -144,12 +151,12 @@ func (c *checker) describeResponses(id uuid.UUID) string {
 	var lines strings.Builder
 	isListed := map[string]bool{}
 	for _, item := range c.responsesByID[id] {
-		text := fmt.Sprintf("node %d, lookup %t of retry %d, stated expiry %t, retiring key %t: ", item.node, item.isLookup, item.requestedPredecessor-1, item.requestedExpiryMs != 0, item.hasRetiringKey)
+		text := fmt.Sprintf("node %d, lookup %t, stated expiry %t, retiring key %t: ", item.node, item.isLookup, item.requestedExpiryMs != 0, item.hasRetiringKey)
 		switch {
 		case item.problem != nil:
 			text += item.problem.Code
 		case item.state.status != "":
-			text += fmt.Sprintf("%s, amount %d, expiry %v, retry_of %d", item.state.status, item.state.amount, c.getOffset(time.UnixMilli(item.state.expiresAtMs)), item.state.predecessor-1)
+			text += fmt.Sprintf("%s, amount %d, expiry %v", item.state.status, item.state.amount, c.getOffset(time.UnixMilli(item.state.expiresAtMs)))
 		default:
 			text += "no response"
 		}

@@ -38,19 +38,14 @@ func (c *checker) hasCause(item *response) bool {
 	switch {
 	case item.problem.Reason == "DT01" && item.requestedExpiryMs != 0:
 		return item.receivedAt.Add(clockError).After(time.UnixMilli(item.requestedExpiryMs))
-	case item.problem.Reason == "DT01":
-		return len(c.markersByID[item.request.id]) > 0 && c.schedules[item.node].losesDisk(c.loadStart, item.receivedAt)
 	case item.hasCode(client.CodeKeyNotAuthorized):
 		member := c.memberIndexes[item.request.getDebtor()]
 		rotationSize := c.rotationSizes[member]
 		return c.isAfterKeyChange(item.origin, member) && (item.hasRetiringKey || rotationSize == 0 || c.getKnownSize(item.origin) < rotationSize)
 	case item.hasCode(client.CodeUnauthenticated):
 		return item.secret != "" // checkTokens requires a cause.
-	case item.hasCode(client.CodeVersionNotActive):
-		return (item.isRetry || !item.request.isTransfer()) && c.getKnownSize(item.origin) <= c.version1Size
 	case item.problem.Field == "retry_of":
-		rejection := c.firstEntriesByID[item.request.id]
-		return len(c.markersByID[item.request.id]) > 0 || (item.isRetry && rejection != nil && !rejection.isVersion2)
+		return item.hasRetryOf
 	case item.hasCode(client.CodeNotFinal):
 		original := c.entriesByID[item.request.getDetails().originalID]
 		isDecidable := item.request.isDecision() && original != nil && original.status == client.StatusReserved

@@ -13,6 +13,8 @@ func classifyEntry(item *entry, member string) client.EventType {
 	switch {
 	case item.status == client.StatusRejected:
 		return client.EventRejection
+	case item.status == client.StatusExpired:
+		return client.EventExpiry
 	case item.status == client.StatusReserved && item.getCreditor() == member:
 		return client.EventReservation
 	case !item.movesMoney() || (item.isDecision() && item.getCreditor() != member):
@@ -35,13 +37,15 @@ func (c *checker) checkStream(member string, received *stream) {
 	var expected []*entry
 	var debited *entry
 	for index := range min(received.position, int64(len(c.ledger))) {
-		if item := &c.ledger[index]; item.involvesMember(member) && c.isHonestDebtor(item.content) && !item.isExpiryMarker {
+		item := &c.ledger[index]
+		isRecipient := item.getDebtor() == member || (item.involvesMember(member) && item.status != client.StatusExpired)
+		if isRecipient && c.isHonestDebtor(item.content) && !item.isExpiryMarker {
 			expected = append(expected, item)
 		}
 	}
 	for index := range received.events {
 		actual := &received.events[index]
-		if actual.kind == client.EventTentative || actual.kind == client.EventReversal || actual.kind == client.EventExpiry || !c.isHonestDebtor(actual.content) {
+		if actual.kind == client.EventTentative || actual.kind == client.EventReversal || (actual.kind == client.EventExpiry && actual.position < 0) || !c.isHonestDebtor(actual.content) {
 			continue
 		}
 		// A reservation between the member's own accounts is a debit first.
@@ -95,8 +99,8 @@ func (c *checker) checkTentativeStates() {
 			if actual.origin != connection {
 				connection, announced = actual.origin, nil
 			}
-			match := slices.IndexFunc(announced, func(other *event) bool { // A rejection and its retry can both be tentative.
-				return other.id == actual.id && other.getDebtor() == actual.getDebtor() && !c.isRetryOfRejection(actual, other)
+			match := slices.IndexFunc(announced, func(other *event) bool {
+				return other.id == actual.id && other.getDebtor() == actual.getDebtor()
 			})
 			switch {
 			case actual.kind == client.EventTentative:
@@ -118,27 +122,19 @@ func (c *checker) checkTentativeStates() {
 	}
 }
 
-// checkExpiryEvents requires an event for each expiry that a member's own node reported, unless its
-// disk was lost afterwards. No such event may follow that of the ID's payment.
+// checkExpiryEvents requires an event for each expiry marker before the cursor of its member's stream.
 func (c *checker) checkExpiryEvents() {
-	hasEvent, payments := map[uuid.UUID]bool{}, map[uuid.UUID]*event{}
-	for member, received := range c.streams {
-		memberName := c.getMemberName(member)
+	eventCounts := map[uuid.UUID]int{}
+	for _, received := range c.streams {
 		for index := range received.events {
-			switch item := &received.events[index]; {
-			case item.kind == client.EventExpiry:
-				hasEvent[item.id] = true
-				c.assertTrue(payments[item.id] == nil, item.origin, "the expiry event of %v follows the event of its payment", &item.state)
-			case (item.kind == client.EventDebit || item.kind == client.EventDebitAndCredit) && item.getDebtor() == memberName && c.isHonestDebtor(item.content):
-				payments[item.id] = item
+			if item := &received.events[index]; item.kind == client.EventExpiry {
+				eventCounts[item.id]++
 			}
 		}
 	}
-	for index := range c.responses {
-		item := &c.responses[index]
-		if schedule := &c.schedules[item.node]; item.state.status == client.StatusExpired && item.request.getDebtor() == c.getMemberName(item.node) &&
-			!schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration)) {
-			c.assertTrue(hasEvent[item.request.id] || c.isLocalExpirySuperseded(item, payments[item.request.id]), item.origin, "%v has no expiry event", &item.state)
+	for id, markers := range c.markersByID {
+		if marker := markers[0]; c.isHonestDebtor(marker.content) && marker.position < c.streams[c.memberIndexes[marker.getDebtor()]].position {
+			c.assertTrue(eventCounts[id] == 1, nil, "%v has %d expiry events, expected 1", marker, eventCounts[id])
 		}
 	}
 }

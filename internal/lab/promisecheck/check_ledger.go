@@ -22,6 +22,9 @@ func (c *checker) checkFinality() {
 				expected.status = client.StatusFinal
 			}
 		}
+		if expected.getKind() == kindCancellation && actual.id == expected.id && c.wasSent(actual.content) { // It reads as the attempt that it cancelled.
+			expected.content = actual.content
+		}
 		c.assertTrue(actual.content == expected.content && actual.status == expected.status && actual.reason == expected.reason && actual.decisionPosition == expected.decisionPosition,
 			source, "reported %v, but the ledger has %v", actual, expected)
 	})
@@ -45,6 +48,9 @@ func (c *checker) checkPrefixes() {
 // listRejectionReasons returns every reason of docs/ledger.md that applies to item.
 func (c *checker) listRejectionReasons(item *entry) (reasons []string) {
 	fields := item.getDetails()
+	if fields.kind == kindCancellation {
+		return []string{"DS02"}
+	}
 	original, isPayment := c.entriesByID[fields.originalID], item.isTransfer() || fields.kind == kindReturn
 	if isPayment && c.postings[item.debit].getBalance(item.position) < item.amount {
 		reasons = append(reasons, "AM04")
@@ -62,10 +68,11 @@ func (c *checker) listRejectionReasons(item *entry) (reasons []string) {
 	return reasons
 }
 
+// checkOutcomes leaves expired entries to checkExpiries.
 func (c *checker) checkOutcomes() {
 	for index := range c.ledger {
 		item := &c.ledger[index]
-		if !c.isHonestDebtor(item.content) || item.isExpiryMarker || item.getKind() == kindGovernance {
+		if !c.isHonestDebtor(item.content) || item.isExpiryMarker || item.getKind() == kindGovernance || item.status == client.StatusExpired {
 			continue
 		}
 		expectedStatus, expectedReasons := client.StatusRejected, c.listRejectionReasons(item)

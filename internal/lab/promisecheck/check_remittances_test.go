@@ -33,7 +33,7 @@ func newRemittanceRecord() *record {
 		if operation.getKind() == kindReturn {
 			operation.amount = 30
 		}
-		r.ledger = append(r.ledger, entry{state: state{content: operation, status: status, reason: reason, position: position, expiresAtMs: timeMs, executedAtMs: timeMs}, isVersion2: true})
+		r.ledger = append(r.ledger, entry{state: state{content: operation, status: status, reason: reason, position: position, expiresAtMs: timeMs, executedAtMs: timeMs}})
 		r.responses = append(r.responses, response{origin: newOrigin(0, seconds), request: operation})
 	}
 	appendEntry(buildPolicy(uuid.UUID{3}, credit, client.IncomingRequireAcceptance, 4), client.StatusFinal, "", 0)

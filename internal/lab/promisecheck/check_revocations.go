@@ -59,7 +59,7 @@ func (c *checker) hadTimeToPublish(node int) bool {
 	}
 	checkpoints := c.checkpointsByNode[node]
 	index := slices.IndexFunc(checkpoints, isCurrentAfter(c.loadEnd))
-	return index >= 0 && len(c.ledger) > 0 && c.ledger[len(c.ledger)-1].isVersion2 &&
+	return index >= 0 && len(c.ledger) > 0 &&
 		slices.ContainsFunc(checkpoints, isCurrentAfter(checkpoints[index].Time.Add(maxCurrentAge)))
 }
 
@@ -98,7 +98,8 @@ func (c *checker) findKeylessRange(member int) (revocation, rotation *entry) {
 func (c *checker) checkMarkersWithoutKey() {
 	for member := range c.rotationSizes {
 		revocation, rotation := c.findKeylessRange(member)
-		if revocation == nil || !revocation.isVersion2 {
+		// From protocol version 4 on, which has no markers, only a registered key ends an attempt.
+		if revocation == nil || c.version4Position < rotation.position {
 			continue
 		}
 		hasMarker := slices.ContainsFunc(c.ledger[revocation.position:rotation.position], func(item entry) bool {

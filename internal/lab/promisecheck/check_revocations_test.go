@@ -23,9 +23,6 @@ const (
 	keylessResponse = iota
 	validTokenResponse
 	revokedTokenResponse
-	retryResponse
-	absentRetryResponse
-	paidRetryResponse
 )
 
 // newRevocationRecord returns a history of one member with two nodes. It revokes its payment key and a token, an attempt
@@ -36,21 +33,15 @@ func newRevocationRecord() *record {
 	r := &record{loadStart: testStart, nodeCount: 2, memberCount: 1, honestMembers: []int{0}, rotationSizes: map[int]int64{0: retryPosition}}
 	for position, kind := range []string{kindGovernance, kindTokenRevocation, kindExpiryMarker, kindGovernance} {
 		operation := content{id: uuid.UUID{3, byte(position)}, debit: own, credit: own, details: unique.Make(details{kind: kind})}
-		r.ledger = append(r.ledger, entry{state: state{content: operation, position: int64(position), executedAtMs: getTime(4 * position).UnixMilli()}, isVersion2: true})
+		r.ledger = append(r.ledger, entry{state: state{content: operation, position: int64(position), executedAtMs: getTime(4 * position).UnixMilli()}})
 	}
 	r.ledger[keylessMarkerPosition].isExpiryMarker, r.ledger[keylessMarkerPosition].id = true, transfer.getMarkedID()
-	paid := state{content: transfer, status: client.StatusFinal, position: retryPosition, predecessor: keylessMarkerPosition + 1}
-	r.ledger = append(r.ledger, entry{state: paid, isVersion2: true})
+	paid := state{content: transfer, status: client.StatusFinal, position: retryPosition}
+	r.ledger = append(r.ledger, entry{state: paid})
 	r.responses = []response{
 		keylessResponse:      {origin: newOrigin(0, 1), request: other, state: state{content: other, status: client.StatusPending, expiresAtMs: getTime(3).UnixMilli()}},
 		validTokenResponse:   {origin: newOrigin(1, 0), request: transfer, state: state{content: transfer, status: client.StatusPending}},
 		revokedTokenResponse: {origin: newOrigin(1, 18), request: other, problem: &client.Problem{Code: client.CodeUnauthenticated}},
-		retryResponse:        {origin: newOrigin(0, 13), request: transfer, state: state{content: transfer, status: client.StatusPending, predecessor: paid.predecessor}},
-		absentRetryResponse: {
-			origin: newOrigin(1, 14), request: transfer, isLookup: true, requestedPredecessor: paid.predecessor,
-			problem: &client.Problem{Code: client.CodeNotFound, Checkpoint: &client.Checkpoint{LedgerSize: retryPosition}},
-		},
-		paidRetryResponse: {origin: newOrigin(1, 15), request: transfer, isLookup: true, requestedPredecessor: paid.predecessor, state: paid},
 	}
 	r.responses[validTokenResponse].secret, r.responses[revokedTokenResponse].secret = "secret", "secret"
 	r.tokens = []tokenReport{{secret: "secret", revocationSentAt: getTime(4), revocation: newOrigin(0, 5), revokedSize: tokenRevocationPosition + 1}}
@@ -86,14 +77,6 @@ var plantedRevocationFaults = map[string]map[string]func(*record){
 		"entry without a request": func(r *record) { r.tokens = nil },
 	},
 	"revoked-key": {"no marker": func(r *record) { r.ledger[keylessMarkerPosition].isExpiryMarker = false }},
-	"retry-lookups": {
-		"earlier attempt": func(r *record) {
-			r.responses[paidRetryResponse].state.status, r.responses[paidRetryResponse].state.predecessor = client.StatusExpired, 0
-		},
-		"404 after the entry":           func(r *record) { r.responses[absentRetryResponse].problem.Checkpoint.LedgerSize++ },
-		"404 without a checkpoint":      func(r *record) { r.responses[absentRetryResponse].problem.Checkpoint = nil },
-		"404 at the acknowledging node": func(r *record) { r.responses[absentRetryResponse].node = 0 },
-	},
 }
 
 func TestRevocationRecordExercisesAndKeepsItsPromises(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 var testStart = time.Unix(1_800_000_000, 0)
@@ -74,7 +75,8 @@ func newCorrectRecord() *record {
 		},
 	}
 	r.histories = map[int]*historyReport{1: {stream: stream{slices.Clone(r.streams[1].events), 2}}}
-	appendMarker(r)
+	r.responses[rejectedResponse].state.retryID = protocol.DeriveRetryID(rejected.id)
+	r.streams[0].position = appendMarker(r).position + 1
 	root := computeLogRoots(r.ledger, 2)[2]
 	r.checkpoints = []checkpointReport{{newOrigin(0, 40), client.Checkpoint{LedgerSize: 2, LogRoot: root, Time: getTime(19)}}}
 	for node := range r.nodeCount {
@@ -130,18 +132,10 @@ func appendEarlierExpiry(r *record, seconds int) {
 	r.responses[paidResponse].requestedExpiryMs = r.ledger[0].expiresAtMs
 }
 
-func TestExplicitSecondAttemptIsNoViolation(t *testing.T) {
-	r := newCorrectRecord()
-	appendEarlierExpiry(r, 1)
-	if verdict := newChecker(r).runCheck(promise{check: (*checker).checkAttempts}); verdict.ViolationCount > 0 {
-		t.Errorf("expected no violation, actual %+v", verdict)
-	}
-}
-
-// appendRetry appends an entry that names the one at position.
+// appendRetry appends a second entry with the ID of the one at position.
 func appendRetry(r *record, position int64) {
 	retry := r.ledger[position]
-	retry.isVersion2, retry.predecessor, retry.position = true, position+1, int64(len(r.ledger))
+	retry.position = int64(len(r.ledger))
 	r.ledger = append(r.ledger, retry)
 }
 
@@ -184,11 +178,8 @@ var plantedFaults = map[string]map[string]func(*record){
 		"accepted":  func(r *record) { r.responses[refusedResponse].state.status = client.StatusPending },
 	},
 	"acknowledged": {
-		"never terminal": func(r *record) { r.responses[expiredResponse].state.status = client.StatusPending },
-		"retry hidden by its rejection": func(r *record) {
-			retry := appendRepeat(r, rejectedResponse)
-			retry.origin, retry.state.predecessor, retry.state.status = newOrigin(0, 3), 2, client.StatusExpired
-			appendRepeat(r, rejectedResponse)
+		"never terminal": func(r *record) {
+			r.responses[expiredResponse].state.status, r.ledger = client.StatusPending, r.ledger[:markerPosition]
 		},
 		"forgotten": func(r *record) { replaceWithProblem(appendRepeat(r, paidResponse), client.CodeNotFound) },
 	},
@@ -198,8 +189,8 @@ var plantedFaults = map[string]map[string]func(*record){
 		"other content accepted":  func(r *record) { appendRepeat(r, paidResponse).request.amount++ },
 		"conflict without cause":  func(r *record) { replaceWithProblem(appendRepeat(r, paidResponse), client.CodeIDConflict) },
 		"marker without transfer": func(r *record) { r.ledger[1].isExpiryMarker = true },
-		"retry that nobody sent":  func(r *record) { appendRetry(r, 1) },
-		"retry of a payment":      func(r *record) { appendRetry(r, 0); r.responses[paidResponse].isRetry = true },
+		"retry of a rejection":    func(r *record) { appendRetry(r, 1) },
+		"retry of a payment":      func(r *record) { appendRetry(r, 0); r.responses[paidResponse].hasRetryOf = true },
 		"two markers":             func(r *record) { appendMarker(r) },
 		"repeat refused":          func(r *record) { replaceWithProblem(appendRepeat(r, paidResponse), client.CodeStalled) },
 	},
@@ -214,16 +205,18 @@ var plantedFaults = map[string]map[string]func(*record){
 		"executed late": func(r *record) { r.ledger[0].executedAtMs = getTime(6).UnixMilli() },
 		"expired early": func(r *record) { r.responses[expiredResponse].origin = newOrigin(0, 2) },
 	},
-	"attempts": {
-		"paid by a plain repeat": func(r *record) { appendEarlierExpiry(r, 1); r.responses[paidResponse].requestedExpiryMs = 0 },
-		"expired after the node saw the payment": func(r *record) {
-			appendEarlierExpiry(r, 10)
-			r.checkpoints[0].origin = newOrigin(0, 3)
-		},
-		"expired long after the payment": func(r *record) { appendEarlierExpiry(r, 15) },
-		"second attempt reported expired and paid": func(r *record) {
-			appendEarlierExpiry(r, 1)
-			r.responses[paidResponse].state = r.responses[len(r.responses)-1].state
+	"one-outcome": {
+		"expired and then paid":        func(r *record) { appendEarlierExpiry(r, 1) },
+		"expired after the payment":    func(r *record) { appendEarlierExpiry(r, 15) },
+		"another expiry":               func(r *record) { appendRepeat(r, expiredResponse).state.expiresAtMs++ },
+		"another content in the event": func(r *record) { r.streams[0].events[4].amount++ },
+		"another reason":               func(r *record) { appendRepeat(r, rejectedResponse).state.reason = "DS02" },
+	},
+	"retry-id": {
+		"another ID":   func(r *record) { r.responses[rejectedResponse].state.retryID[15]++ },
+		"of a payment": func(r *record) { r.responses[paidResponse].state.retryID = deriveRetryID(r.ledger[0].id) },
+		"absent in version 4": func(r *record) {
+			r.ledger[0].status, r.responses[rejectedResponse].state.retryID = client.StatusExpired, uuid.Nil
 		},
 	},
 	"conservation": {"money created": func(r *record) { r.balances[1].balance++ }},
@@ -244,9 +237,6 @@ var plantedFaults = map[string]map[string]func(*record){
 		"404 after an expiry marker": func(r *record) {
 			absent := &r.responses[absentResponse]
 			absent.request, absent.problem.Checkpoint.LedgerSize = r.responses[expiredResponse].request, markerPosition+1
-			for index := range r.ledger {
-				r.ledger[index].isVersion2 = true
-			}
 		},
 		"false 404": func(r *record) { r.responses[absentResponse].problem.Checkpoint.LedgerSize++ },
 	},
@@ -277,6 +267,7 @@ var plantedFaults = map[string]map[string]func(*record){
 		"rounded amount":               func(r *record) { r.responses[paidResponse].isMalformed = true },
 		"valid request refused":        func(r *record) { r.responses[refusedResponse].problem.IsRetryable = false },
 		"DT01 with an intact disk":     func(r *record) { appendExpiryRefusal(r) },
+		"DT01 after a lost disk":       func(r *record) { wipeDebtor(r); appendExpiryRefusal(r) },
 		"DT01 without a marker":        func(r *record) { r.ledger = r.ledger[:markerPosition]; wipeDebtor(r); appendExpiryRefusal(r) },
 		"key refused without a change": func(r *record) { replaceWithProblem(&r.responses[refusedResponse], client.CodeKeyNotAuthorized) },
 		"key refused after its replacement": func(r *record) {
@@ -323,10 +314,10 @@ func requireNoViolation(t *testing.T, r *record) {
 	}
 }
 
-func TestMarkerAndRefusedRepeatAfterLostDiskKeepEveryPromise(t *testing.T) {
+func TestMarkerAndRepeatAfterLostDiskKeepEveryPromise(t *testing.T) {
 	r := newCorrectRecord()
 	r.reports = append(r.reports, report{newOrigin(0, 7), r.ledger[markerPosition]})
 	wipeDebtor(r)
-	appendExpiryRefusal(r)
+	appendRepeat(r, expiredResponse)
 	requireNoViolation(t, r)
 }

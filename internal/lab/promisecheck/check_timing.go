@@ -64,9 +64,7 @@ func (c *checker) checkRollbacks() {
 				if (!earlier.state.status.IsTerminal() && !isReserved) || !c.isRememberedBy(earlier.origin, later.origin) || (later.state.status == "" && !later.isAbsent()) {
 					continue
 				}
-				isNewAttempt := (earlier.state.status == client.StatusExpired && later.state.expiresAtMs > earlier.state.expiresAtMs) ||
-					(earlier.state.reason == "AM04" && later.state.predecessor > earlier.state.position)
-				c.assertTrue(later.state.status == earlier.state.status || isNewAttempt || (isReserved && later.state.hasFinalPosition()), later.origin, "reported %v, and later status %q", &earlier.state, later.state.status)
+				c.assertTrue(later.state.status == earlier.state.status || (isReserved && later.state.hasFinalPosition()), later.origin, "reported %v, and later status %q", &earlier.state, later.state.status)
 			}
 		}
 	}
@@ -105,12 +103,7 @@ func (c *checker) checkFreshness() {
 	}
 	for index := range c.responses {
 		if item := &c.responses[index]; item.isAbsent() {
-			found := c.firstEntriesByID[item.request.id]
-			markers := c.markersByID[item.request.id]
-			hasMarker := len(markers) > 0 && !c.isVersion1Marker(markers[0])
-			if hasMarker && (found == nil || markers[0].position < found.position) {
-				found = markers[0]
-			}
+			found := c.findOutcome(item.request.id)
 			c.assertTrue(item.problem.Checkpoint != nil && (found == nil || found.position >= int64(item.problem.Checkpoint.LedgerSize)),
 				item.origin, "404 at checkpoint %+v for %v", item.problem.Checkpoint, found)
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
@@ -44,7 +43,7 @@ var longBehaviors = []func(session, context.Context){
 // Each of rareBehaviors starts once in rareBehaviorPeriod ticks.
 const rareBehaviorPeriod = 10
 
-var rareBehaviors = []func(session, context.Context){session.decideInBulk, session.followRetry}
+var rareBehaviors = []func(session, context.Context){session.decideInBulk, session.followRetry, session.cancelTransfer}
 
 // startCopySessions starts the clients of repeatAfterStarts for each backup and disk copy of the schedule.
 func (r *recorder) startCopySessions(ctx context.Context, seed uint64, sessions *sync.WaitGroup) {
@@ -210,12 +209,9 @@ func (s session) spendTwice(ctx context.Context) {
 	}
 	own := buildSpend()
 	s.submitConcurrently(ctx, own, s.signSubmission(buildSpend()), s.signSubmission(buildSpend()))
-	if !s.isVersion2.Load() {
-		return
-	}
 	actual := s.lookUpTransfer(ctx, s.pickOwnNode(), own.transfers[0], "")
-	if actual.status == client.StatusRejected {
-		own.retryOf = new(uint64(actual.position))
+	if actual.retryID != uuid.Nil {
+		own = newRetry(own.transfers[0], actual)
 		if s.random.IntN(2) == 0 {
 			node := s.pickOwnNode()
 			s.submitTransfers(ctx, node, own, "")
@@ -237,7 +233,7 @@ func (s session) reuseID(ctx context.Context) {
 	s.submitUntilResolved(ctx, changeAmount(2), s.pickOwnNode)
 }
 
-// sendWithShortExpiry races an expiry with execution, and sometimes makes a second attempt.
+// sendWithShortExpiry races an expiry with execution, and sometimes repeats it with a later one.
 func (s session) sendWithShortExpiry(ctx context.Context) {
 	sent := s.buildSubmission(1 + s.random.IntN(3))
 	sent.expiresAt = time.UnixMilli(time.Now().UnixMilli() + s.random.Int64N(1500))

@@ -2,8 +2,10 @@ package promisecheck
 
 import (
 	"context"
-	"fmt"
+	"slices"
 	"time"
+
+	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
@@ -13,7 +15,7 @@ import (
 const uncoveredAmount = 1e17
 
 // expireAndRepeat lets an attempt expire, at one of the member's nodes or signed by the client at any node. Half of the
-// sessions make a second attempt. All repeat the ID after later faults.
+// sessions repeat it with a later expiry. All repeat the ID after later faults.
 func (s session) expireAndRepeat(ctx context.Context) {
 	sent := s.buildSubmission(1)
 	sent.expiresAt = computeExpiry(time.Duration(s.random.Int64N(300)) * time.Millisecond)
@@ -36,11 +38,14 @@ func (s session) expireAndRepeat(ctx context.Context) {
 	s.submitUntilResolved(ctx, sent, s.pickOwnNode)
 }
 
-// followRetry starts a second attempt after a lack of funds or an expiry, and looks it up with retry_of at several nodes.
+// newRetry returns the submission of transfer under the retry_id of its outcome.
+func newRetry(transfer content, outcome state) submission {
+	transfer.id = outcome.retryID
+	return submission{transfers: []content{transfer}}
+}
+
+// followRetry retries a lack of funds or an expiry, with retry_of and under its retry_id. It looks both IDs up at several nodes.
 func (s session) followRetry(ctx context.Context) {
-	if !s.isVersion2.Load() {
-		return
-	}
 	sent, node := s.buildSubmission(1), s.pickOwnNode()
 	if s.random.IntN(2) == 0 {
 		sent.expiresAt = computeExpiry(50 * time.Millisecond)
@@ -48,31 +53,51 @@ func (s session) followRetry(ctx context.Context) {
 		sent.transfers[0].amount = uncoveredAmount
 	}
 	s.submitUntilResolved(ctx, sent, func() int { return node })
-	switch first := s.lookUpTransfer(ctx, node, sent.transfers[0], ""); first.status {
-	case client.StatusRejected:
+	first := s.lookUpTransfer(ctx, node, sent.transfers[0], "")
+	if first.status == client.StatusRejected {
 		sent.retryOf, sent.expiresAt = new(uint64(first.position)), time.Time{}
-	case client.StatusExpired:
-		sent.expiresAt = computeExpiry(time.Duration(s.random.Int64N(int64(2 * time.Second))))
-	default:
+		s.submitTransfers(ctx, node, sent, "")
+	}
+	if first.retryID == uuid.Nil {
 		return
 	}
-	s.submitTransfers(ctx, node, sent, "")
-	lookup := response{request: sent.transfers[0], requestedPredecessor: s.lookUpTransfer(ctx, node, sent.transfers[0], "").predecessor}
-	if lookup.requestedPredecessor == 0 {
-		return
+	retry := newRetry(sent.transfers[0], first)
+	if first.status == client.StatusExpired {
+		retry.expiresAt = computeExpiry(time.Duration(s.random.Int64N(int64(2 * time.Second))))
 	}
-	parameter := fmt.Sprintf("retry_of=%d", lookup.requestedPredecessor-1)
+	s.submitTransfers(ctx, node, retry, "")
+	lookUpBoth := func(target int, query string) {
+		s.lookUpTransfer(ctx, target, retry.transfers[0], query)
+		s.lookUpTransfer(ctx, target, sent.transfers[0], query)
+	}
 	for _, target := range append(s.listNodes(s.member), s.pickAnyNode()) {
-		s.recordLookup(ctx, target, lookup, "?"+parameter)
+		lookUpBoth(target, "")
 	}
-	s.recordLookup(ctx, s.pickAnyNode(), lookup, waitQuery+"&"+parameter)
+	lookUpBoth(s.pickAnyNode(), waitQuery)
 	s.sleepWithinLoad(ctx)
-	s.recordLookup(ctx, s.pickAnyNode(), lookup, "?"+parameter)
-	s.lookUpTransfer(ctx, s.pickAnyNode(), lookup.request, "")
+	lookUpBoth(s.pickAnyNode(), "")
+}
+
+// cancelTransfer races a transfer with its cancellation at any of the member's nodes, and repeats both after later faults.
+func (s session) cancelTransfer(ctx context.Context) {
+	sent := s.buildSubmission(1)
+	transfer := sent.transfers[0]
+	submissions := []submission{sent, {transfers: []content{transfer.buildCancellation()}}}
+	if s.random.IntN(3) == 0 {
+		slices.Reverse(submissions)
+	}
+	s.submitTransfers(ctx, s.pickOwnNode(), submissions[0], "")
+	s.submitUntilResolved(ctx, submissions[1], s.pickOwnNode)
+	s.verifyReceipt(ctx, s.pickAnyNode(), transfer)
+	s.sleepWithinLoad(ctx)
+	s.lookUpTransfer(ctx, s.pickAnyNode(), transfer, "")
+	for _, repeat := range submissions {
+		s.submitUntilResolved(ctx, repeat, s.pickOwnNode)
+	}
 }
 
 // repeatAfterStarts runs the life cycle of an ID around a backup or disk copy of node, which then holds the first attempt
-// as pending. It repeats the second attempt as soon as the node responds after each later start.
+// as pending. It repeats it with a later expiry as soon as the node responds after each later start.
 func (s session) repeatAfterStarts(ctx context.Context, node int, copiedAt time.Time) {
 	_ = devnet.Sleep(ctx, time.Until(copiedAt.Add(-2*time.Second))) // The next request fails if ctx has ended.
 	s.sleepUpTo(ctx, 2*time.Second)

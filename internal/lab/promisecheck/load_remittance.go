@@ -25,8 +25,7 @@ func (s session) changePolicy(ctx context.Context) {
 	}
 	policy := buildPolicy(s.generateID(), s.accounts[s.member][policyAccount], incoming, timeoutSeconds)
 	s.submitToOwnNodes(ctx, policy)
-	actual := s.lookUpTransfer(ctx, s.member, policy, "")
-	s.isVersion2.CompareAndSwap(false, actual.status == client.StatusFinal)
+	s.lookUpTransfer(ctx, s.member, policy, "")
 }
 
 // submitToOwnNodes sends all operations at once, each to every node of the member.

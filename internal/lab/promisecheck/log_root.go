@@ -1,7 +1,6 @@
 package promisecheck
 
 import (
-	"bytes"
 	"encoding/hex"
 	"slices"
 
@@ -12,9 +11,8 @@ import (
 // convertEntry computes the leaf hash as docs/api.md specifies it. The outcome byte must agree with
 // the status, so that the root also certifies the status.
 func convertEntry(source *client.Entry) entry {
-	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == kindExpiryMarker, isVersion2: source.LeafSlot != 0}
-	markedID := converted.getMarkedID()
-	converted.hasAttemptCopy = converted.isExpiryMarker && bytes.Contains(source.Encoded, markedID[:])
+	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == kindExpiryMarker}
+	converted.isFromLedgerPage = true
 	operationHash, err := hex.DecodeString(source.OperationHash)
 	if err == nil && (source.Outcome == 1) == (source.Status == client.StatusFinal) {
 		converted.leafHash = history.HashLeaf(uint64(converted.position), operationHash, history.Outcome(source.Outcome), source.LeafSlot)

@@ -23,6 +23,7 @@ const (
 	kindRecall          = "recall"
 	kindRecallRefusal   = "recall_refusal"
 	kindTokenRevocation = "token_revocation"
+	kindCancellation    = "cancellation"
 )
 
 // statedReasons has the reason in each applied operation of a type.
@@ -80,6 +81,11 @@ func buildPolicy(id uuid.UUID, target account, incoming string, timeoutSeconds i
 	}
 }
 
+// buildCancellation returns the cancellation of c, as a node that does not know c describes it.
+func (c content) buildCancellation() content {
+	return content{c.id, unique.Make(accountName{member: c.getDebtor()}), unique.Make(accountName{}), -1, unique.Make(details{kind: kindCancellation})}
+}
+
 func formatAmount(amount int64) string { return fmt.Sprintf("%d.%02d", amount/100, amount%100) }
 
 // buildListRequest returns the path of a single request, and the body that lists all operations of s, which have one type.
@@ -104,6 +110,8 @@ func (s submission) buildSingleRequest() (path string, body any) {
 			request.TimeoutSeconds = &fields.timeoutSeconds
 		}
 		return "/v1/account-policies", request
+	case kindCancellation:
+		return "/v1/cancellations", client.CancellationRequest{ID: id}
 	case kindAcceptance:
 		return "/v1/acceptances", client.AcceptanceRequest{ID: id, OriginalDebtor: fields.originalDebtor, OriginalID: originalID}
 	case kindRefusal:

@@ -107,7 +107,7 @@ func (r *recorder) verifyReceipt(ctx context.Context, node int, transfer content
 	appendRecord(r, &r.reports, report{source, entry{state: convertOperation(&client.Operation{
 		Type: proven.Type, ID: proven.ID, Debtor: proven.Debtor, DebitAccount: proven.DebitAccount, Creditor: proven.Creditor, CreditAccount: proven.CreditAccount,
 		Amount: proven.Amount, Currency: proven.Currency, Memo: proven.Memo, Status: client.Status(proven.Status), Reason: proven.Reason, Position: &proven.Position,
-		Details: client.Details(proven.Details),
+		Details: client.Details(proven.Details), ExpiresAt: proven.ExpiresAt,
 	})}})
 	if devnet.Sleep(ctx, time.Second) != nil {
 		return

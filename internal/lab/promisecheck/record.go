@@ -51,21 +51,20 @@ type state struct {
 	position                  int64
 	expiresAtMs, executedAtMs int64
 	memoChecksum              uint32
+	isFromLedgerPage          bool
 	// decisionPosition and returnedAmount are 0 if there was none.
 	decisionPosition, returnedAmount int64
-	// predecessor is retry_of plus one, or 0.
-	predecessor int64
+	// retryID is uuid.Nil if there was none.
+	retryID uuid.UUID
 }
 
 func (s state) String() string {
 	return fmt.Sprintf("%s %s/%s (amount %d, status %s, reason %q, position %d)", s.getKind(), s.getDebtor(), s.id, s.amount, s.status, s.reason, s.position)
 }
 
-// isAfterEntry reports whether s names item or a later entry.
-func (s state) isAfterEntry(item *entry) bool { return s.predecessor > item.position }
-
 func (s state) hasFinalPosition() bool {
-	return s.status == client.StatusFinal || s.status == client.StatusRejected || s.status == client.StatusReserved
+	return s.status == client.StatusFinal || s.status == client.StatusRejected || s.status == client.StatusReserved ||
+		(s.status == client.StatusExpired && s.position >= 0)
 }
 
 // origin is the node that a request went to, and the times at which it started and ended.
@@ -84,12 +83,10 @@ type response struct {
 	*origin
 	request content
 	// requestedExpiryMs is 0 unless a submission stated an expiry.
-	requestedExpiryMs int64
-	// requestedPredecessor is the retry_of of a lookup plus one, or 0.
-	requestedPredecessor           int64
-	isLookup, isMalformed, isRetry bool
-	state                          state
-	problem                        *client.Problem
+	requestedExpiryMs                 int64
+	isLookup, isMalformed, hasRetryOf bool
+	state                             state
+	problem                           *client.Problem
 }
 
 type entry struct {
@@ -97,9 +94,6 @@ type entry struct {
 	leafHash [32]byte
 	// isExpiryMarker is set if the entry is no transfer, and stands for the expiry of getMarkedID.
 	isExpiryMarker bool
-	isVersion2     bool
-	// hasAttemptCopy is set if the encoding of a marker contains the ID of the expired transfer. Only record.ledger has it.
-	hasAttemptCopy bool
 }
 
 // expiryMarkerMask is the value of docs/ledger.md.
@@ -259,8 +253,6 @@ func (r *record) countResults() map[string]int {
 		switch item := &r.responses[index]; {
 		case item.problem == nil:
 			counts[cmp.Or(string(item.state.status), "no_response")]++
-		case item.problem.Reason == "DT01" && item.requestedExpiryMs == 0:
-			counts["needs_explicit_expiry"]++
 		default:
 			counts[item.problem.Code]++
 		}
@@ -300,8 +292,8 @@ func convertOperation(operation *client.Operation) state {
 	if operation.DecisionPosition != nil {
 		converted.decisionPosition = int64(*operation.DecisionPosition)
 	}
-	if operation.RetryOf != nil {
-		converted.predecessor = int64(*operation.RetryOf) + 1
+	if operation.RetryID != "" {
+		converted.retryID, _ = uuid.Parse(operation.RetryID) // An invalid one counts as absent.
 	}
 	if operation.Position != nil {
 		converted.position = int64(*operation.Position)

@@ -58,7 +58,7 @@ func replayLedger(r *record) replay {
 			p.policies[item.id] = policy
 		}
 		switch original := reservedByID[fields.originalID]; {
-		case item.status == client.StatusRejected:
+		case item.status == client.StatusRejected || item.status == client.StatusExpired:
 			continue
 		case item.status == client.StatusReserved:
 			p.reserved, reservedByID[item.id] = append(p.reserved, item), item

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -28,7 +27,6 @@ const (
 type recorder struct {
 	nodes      []devnet.Node
 	httpClient *http.Client
-	isVersion2 atomic.Bool // Set once an account policy is final.
 	genesis    []byte
 	accounts   map[int][]account // By honest member. Even indexes hold one currency, odd ones the other.
 
@@ -171,7 +169,7 @@ func (r *recorder) submitTransfers(ctx context.Context, node int, sent submissio
 	for index, transfer := range sent.transfers {
 		item := response{
 			origin: source, request: transfer, requestedExpiryMs: max(0, sent.expiresAt.UnixMilli()),
-			isMalformed: sent.isMalformed, isRetry: sent.retryOf != nil,
+			isMalformed: sent.isMalformed, hasRetryOf: sent.retryOf != nil,
 		}
 		if err != nil {
 			item.problem, _ = errors.AsType[*client.Problem](err)
@@ -193,10 +191,7 @@ func getTransferPath(transfer content) string {
 
 // lookUpTransfer returns an empty status if the node gives none.
 func (r *recorder) lookUpTransfer(ctx context.Context, node int, transfer content, query string) state {
-	return r.recordLookup(ctx, node, response{request: transfer}, query)
-}
-
-func (r *recorder) recordLookup(ctx context.Context, node int, item response, query string) state {
+	item := response{request: transfer}
 	var operation client.Operation
 	source, err := r.sendRequest(ctx, node, getTransferPath(item.request)+query, nil, &operation)
 	item.origin, item.isLookup = source, true

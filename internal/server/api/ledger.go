@@ -42,7 +42,9 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 		stream.WriteString(`{"entries":[`)
 		var description client.Entry
 		appendEntry = func(entry ledger.Entry) (err error) {
-			if description.Operation, err = s.describeEntry(outbox.NewFinalState(entry), omitMemos); err != nil {
+			state := outbox.NewFinalState(entry)
+			state.Operation = entry.Operation // A page shows a cancellation itself, as its operation_hash does.
+			if description.Operation, err = s.describeEntry(state, omitMemos); err != nil {
 				return err
 			}
 			description.Outcome, description.OperationHash = uint8(entry.Outcome), entry.Operation.Hash.String()

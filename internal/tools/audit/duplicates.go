@@ -32,6 +32,8 @@ const (
 	flagMayHaveMarker // The ledger read the toggled ID.
 	flagVersion3
 	flagIgnoresMarkerKeys // The window had only entries of protocol version 3.
+	flagVersion4
+	flagTokenRevocation
 )
 
 // duplicateChecker finds an entry that the duplicate window should have refused. A day's IDs do
@@ -96,6 +98,12 @@ func (c *duplicateChecker) addEntry(entry ledger.Entry, parent *ledger.Summary, 
 			flags |= flagIgnoresMarkerKeys
 		}
 	}
+	if parent.Configuration.IsVersion4() {
+		flags |= flagVersion4
+		if entry.Operation.Kind == protocol.KindTokenRevocation {
+			flags |= flagTokenRevocation
+		}
+	}
 	_, err := writer.Write(append(record, flags))
 	return err
 }
@@ -118,7 +126,15 @@ func checkRecord(record []byte, latest map[protocol.OperationKey]latestEntry) er
 	}
 	previous := findLatest(key)
 	isAdmitted := previous == protocol.NoPredecessor
-	if flags&flagVersion2 != 0 {
+	if flags&(flagVersion4|flagMarker) == flagVersion4 {
+		if flags&flagIgnoresMarkerKeys != 0 && latest[key].flags&flagMarker != 0 {
+			previous = protocol.NoPredecessor
+		}
+		if toggled := key.ToggleExpiryMarker(); flags&flagTokenRevocation == 0 && latest[toggled].flags&flagMarker != 0 {
+			previous = max(previous, findLatest(toggled))
+		}
+		isAdmitted = previous == protocol.NoPredecessor
+	} else if flags&flagVersion2 != 0 {
 		attemptKey := key
 		if flags&flagMarker != 0 {
 			attemptKey = key.ToggleExpiryMarker()

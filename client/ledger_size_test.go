@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func TestBalanceDoesNotGoBackwardAfterAFailover(t *testing.T) {
+	ahead, behind := apitest.NewLedger(t, 1), apitest.NewLedger(t, 1)
+	transfer := protocoltest.NewTransfer(1, 0, 1, 100, 0)
+	ahead.CommitOperations(transfer)
+	var active atomic.Pointer[apitest.Node]
+	endpoint := startServer(t, ahead.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {
+		active.Load().Handler.ServeHTTP(writer, request)
+	})
+	var node *client.Client
+	for name, observeTransfer := range map[string]func(){
+		"balance": func() { must(node.GetAccount(t.Context(), "member-000", "usd")) },
+		"look-up": func() { must(node.GetTransfer(t.Context(), "member-000", transfer.ID.String(), client.Options{})) },
+		"event":   func() { readFirstEvent(t.Context(), node, client.EventQuery{}) },
+	} {
+		active.Store(ahead.Nodes[0])
+		node = must(client.New(client.Config{Node: endpoint, MaxAttemptCount: 1}))
+		observeTransfer()
+		active.Store(behind.Nodes[0])
+		account, err := node.GetAccount(t.Context(), "member-000", "usd")
+		require.True(t, client.HasCode(err, client.CodeSyncing), "after the %s: balance %q and error %v", name, account.Balance, err)
+	}
+	behind.CommitOperations(transfer)
+	require.Equal(t, "999999.00", must(node.GetAccount(t.Context(), "member-000", "usd")).Balance)
+}
+
+func TestReadOmitsMinLedgerSizeAtANodeOfRelease030(t *testing.T) {
+	ledger := apitest.NewLedger(t, 1)
+	ledger.CommitOperations(protocoltest.NewTransfer(1, 0, 1, 100, 0))
+	endpoint := startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("min_ledger_size") {
+			http.Error(writer, `{"status": 400, "code": "invalid_field", "field": "min_ledger_size"}`, http.StatusBadRequest)
+			return
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	node := must(client.New(client.Config{Node: endpoint, MaxAttemptCount: 1}))
+	for range 2 {
+		require.Equal(t, "999999.00", must(node.GetAccount(t.Context(), "member-000", "usd")).Balance)
+	}
+}
+
+func TestFailoverNodeProvesARetryID(t *testing.T) {
+	f := newFailoverFixture(t)
+	unfunded, unused := newTransfer(""), newTransfer("")
+	unfunded.Amount = "2000000"
+	for _, expected := range []client.Operation{
+		must(f.Nodes[0].Client.SubmitTransfer(f.ctx, unfunded, wait)),
+		must(f.Nodes[0].Client.CancelOperation(f.ctx, client.CancellationRequest{ID: unused.ID}, wait)),
+	} {
+		actual := must(newFailoverClient(t, f.Ledger, nil).GetTransfer(f.ctx, "member-000", expected.ID, wait))
+		require.NotEmpty(t, actual.RetryID)
+		expected.OmitsUnprovenFields = true
+		require.Equal(t, expected, actual)
+	}
+}
