@@ -50,5 +50,8 @@ func NewFence(member MemberIndex, id OperationID, credential Credential, expires
 
 // IsRevocable reports whether a fence or a cutoff ends an operation of the kind. The other kinds are the means of a revocation.
 func (k OperationKind) IsRevocable() bool {
-	return k != KindGovernance && k != KindExpiryMarker && k != KindTokenRevocation && k != KindCancellation && k != KindFence
+	return k != KindGovernance && k != KindExpiryMarker && k != KindCancellation && !k.RevokesToken()
 }
+
+// RevokesToken reports whether the kind revokes an API token. No load limit refuses it, since that token may cause the load.
+func (k OperationKind) RevokesToken() bool { return k == KindTokenRevocation || k == KindFence }

@@ -58,7 +58,7 @@ func (e *execution) applyWithinQuota(operation *protocol.Operation) protocol.Out
 		return e.applyOperation(operation)
 	}
 	bucket, cost, limit := e.loadEntryBucket(operation.Member), GetEntryCost(operation.Kind), int64(entryBucketCapacity)
-	if operation.Kind == protocol.KindGovernance {
+	if operation.Kind == protocol.KindGovernance || operation.Kind == protocol.KindFence {
 		limit += governanceReserve
 	}
 	isAdmitted := bucket.usedTokens+cost*tokensPerEntry <= limit*tokensPerEntry

@@ -27,7 +27,7 @@ const (
 
 func classifyOperation(operation *protocol.Operation) exemptClass {
 	switch {
-	case operation.Kind == protocol.KindGovernance || operation.Kind == protocol.KindTokenRevocation:
+	case operation.Kind == protocol.KindGovernance || operation.Kind.RevokesToken():
 		return classRevocation
 	case operation.Kind.IsDecision():
 		return classDecision

@@ -63,6 +63,7 @@ type Router struct {
 
 	final      protocol.Reference
 	newestSlot protocol.Slot
+	cutoffMs   int64 // See GetCutoffMs.
 
 	load         loadMeter
 	window       admissionWindow
@@ -186,6 +187,7 @@ func (r *Router) releaseBatch(tracked *trackedBatch) {
 func (r *Router) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 	r.adoptEpoch()
 	for _, diff := range diffs {
+		r.applyCutoff(diff.Summary)
 		if diff.Checkpoint.Slot > r.final.Slot {
 			r.final = protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}
 		}

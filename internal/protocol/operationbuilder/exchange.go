@@ -4,13 +4,15 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 )
 
 // From protocol version 2 on, a counter leg signs the envelope of the offer's memo. The seed of that envelope
-// follows the signature in the signature field, so a program that passes the field on needs no change.
+// follows the signature in the signature field, so a program that passes the field on needs no change. From version 4 on,
+// the credential of a named token comes last. It is shorter than a seed.
 
 // Offer is an exchange as its creditor signs it.
 type Offer struct {
@@ -32,6 +34,11 @@ func BuildOffer(genesisHash protocol.Hash, epoch *protocol.Epoch, creditor proto
 	return offer, err
 }
 
+// SetCredential adds the encoded protocol.Credential of the creditor's token to the signed terms, unless it is empty.
+func (o *Offer) SetCredential(credential []byte) {
+	o.Exchange.Extensions = o.Exchange.Extensions.ReplaceValue(protocol.ExtensionCounterCredential, credential)
+}
+
 // BuildMessage returns the message with which the creditor agrees to the offer.
 func (o *Offer) BuildMessage(genesisHash protocol.Hash) []byte {
 	return protocol.BuildSignedMessage(protocol.DomainExchange, genesisHash, protocol.GetExchangeTerms(&o.Exchange, &o.Leg))
@@ -39,7 +46,7 @@ func (o *Offer) BuildMessage(genesisHash protocol.Hash) []byte {
 
 // FormatSignature returns the signature field of the counter leg.
 func (o *Offer) FormatSignature(signature protocol.Signature) string {
-	return hex.EncodeToString(append(signature[:], o.memoSeed...))
+	return hex.EncodeToString(slices.Concat(signature[:], o.memoSeed, o.Exchange.Extensions.GetValue(protocol.ExtensionCounterCredential)))
 }
 
 // BuildExchange is BuildOperation for an exchange with its signed counter leg. Unless isSealed, the memo is plaintext.
@@ -49,18 +56,31 @@ func BuildExchange(genesisHash protocol.Hash, epoch *protocol.Epoch, debtor prot
 	if exchange, err = BuildOperation(epoch, protocol.KindExchange, debtor, fields); err != nil {
 		return exchange, false, err
 	}
-	const signatureSizeBytes = len(protocol.Signature{})
-	decoded, err := hex.DecodeString(legFields.Signature)
-	hasSeed := err == nil && len(decoded) == signatureSizeBytes+len(memo.Seed{})
-	if hasSeed {
-		legFields.Signature = legFields.Signature[:hex.EncodedLen(signatureSizeBytes)]
-	}
+	var seed, credential []byte
+	legFields.Signature, seed, credential = splitSignatureField(legFields.Signature)
+	exchange.Extensions = exchange.Extensions.ReplaceValue(protocol.ExtensionCounterCredential, credential)
 	leg, err := BuildCounterLeg(epoch, legFields, true)
 	exchange.Payload = leg.AppendTo(nil)
-	if err == nil && hasSeed {
-		err = sealAgreedMemo(genesisHash, epoch, &exchange, memo.Seed(decoded[signatureSizeBytes:]))
+	if err == nil && seed != nil {
+		err = sealAgreedMemo(genesisHash, epoch, &exchange, memo.Seed(seed))
 	}
-	return exchange, hasSeed, err
+	return exchange, seed != nil, err
+}
+
+// splitSignatureField is the inverse of Offer.FormatSignature. It returns a malformed field unchanged.
+func splitSignatureField(field string) (signature string, seed, credential []byte) {
+	const signatureSizeBytes, seedSizeBytes = len(protocol.Signature{}), len(memo.Seed{})
+	decoded, err := hex.DecodeString(field)
+	if err != nil || len(decoded) <= signatureSizeBytes {
+		return field, nil, nil
+	}
+	if credential = decoded[signatureSizeBytes:]; len(credential) >= seedSizeBytes {
+		seed, credential = credential[:seedSizeBytes], credential[seedSizeBytes:]
+	}
+	if _, err := protocol.DecodeCredential(credential); err != nil && len(credential) > 0 {
+		return field, nil, nil
+	}
+	return field[:hex.EncodedLen(signatureSizeBytes)], seed, credential
 }
 
 // CheckNewExchange returns a *FieldError if operation is an exchange whose counter leg has the form of another protocol

@@ -6,7 +6,7 @@ import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 // reservation ends in one entry, so refusing the decision only replaces it with a timeout. See journal/acceptance-cost.md.
 func (m *Machine) addsLoad(operation protocol.Operation) bool {
 	if !operation.Kind.IsDecision() {
-		return operation.Kind != protocol.KindTokenRevocation // That token may be the cause of the load.
+		return !operation.Kind.RevokesToken()
 	}
 	link, err := operation.DecodeLink()
 	if err != nil {

@@ -13,7 +13,7 @@ const minEntryAllowance = 300_000
 // checkEntryQuota returns an ErrOverloaded if the entry bucket of the operation's member is nearly empty.
 // Decisions and governance actions do not depend on the bucket, and a token revocation may use its remainder.
 func (m *Machine) checkEntryQuota(operation *protocol.Operation) error {
-	if operation.Kind.IsDecision() || operation.Kind == protocol.KindGovernance || operation.Kind == protocol.KindTokenRevocation {
+	if operation.Kind.IsDecision() || operation.Kind == protocol.KindGovernance || operation.Kind.RevokesToken() {
 		return nil
 	}
 	// minEntryAllowance covers one entry for each pending operation.

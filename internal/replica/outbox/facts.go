@@ -52,7 +52,7 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 
 // needsMarker reports whether an attempt of kind expires with a marker.
 func needsMarker(kind protocol.OperationKind) bool {
-	return kind != protocol.KindGovernance && kind != protocol.KindTokenRevocation
+	return kind != protocol.KindGovernance && !kind.RevokesToken()
 }
 
 // canExecuteTwice reports whether operation may repeat an entry of the history that the node lacks, and would take effect again.

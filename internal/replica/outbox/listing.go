@@ -2,12 +2,12 @@ package outbox
 
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
-// ListPendingTransfers returns the transfers of the node's member that the outbox holds, in no order.
-func (m *Machine) ListPendingTransfers() (transfers []*protocol.Operation) {
+// ListPendingOperations returns the attempts of the node's member that the outbox holds, in no order.
+func (m *Machine) ListPendingOperations() (attempts []*protocol.Operation) {
 	for key, pending := range m.records {
-		if attempt := pending.operation.GetAttempt(); key.Member == m.config.Self && attempt.Kind == protocol.KindTransfer {
-			transfers = append(transfers, attempt)
+		if key.Member == m.config.Self {
+			attempts = append(attempts, pending.operation.GetAttempt())
 		}
 	}
-	return transfers
+	return attempts
 }

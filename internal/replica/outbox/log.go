@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,14 @@ const (
 	targetRecordSizeBytes = 256 << 10
 )
 
+// The types of a logged Item.
+const (
+	itemTypeOperation = iota
+	itemTypeBatch
+	// itemTypeOperationAfterCutoff has Item.knownCutoffMs before the operation. It occurs only in protocol version 4.
+	itemTypeOperationAfterCutoff
+)
+
 // Item is either an operation that the node signs, or a client's batch with the indexes of the
 // operations that were new attempts. The log has no item for a resolution: the store and the stored
 // expiries decide what is still pending after a restart.
@@ -22,6 +31,8 @@ type Item struct {
 	operation *protocol.Operation
 	batch     *protocol.Batch
 	indexes   []int
+	// knownCutoffMs is Machine.getCutoffMs when the machine logs operation, and later when it releases the item to the router.
+	knownCutoffMs int64
 
 	// These fields are only for the router.
 	isHeld   bool                 // An orderedRequest releases operation later.
@@ -29,8 +40,13 @@ type Item struct {
 }
 
 func (i Item) appendTo(buffer []byte) []byte {
-	if buffer = codec.AppendBool(buffer, i.batch != nil); i.batch == nil {
-		return i.operation.AppendTo(buffer)
+	switch {
+	case i.batch != nil:
+		buffer = codec.AppendUint(buffer, itemTypeBatch)
+	case i.knownCutoffMs == 0:
+		return i.operation.AppendTo(codec.AppendUint(buffer, itemTypeOperation))
+	default:
+		return i.operation.AppendTo(codec.AppendUint(codec.AppendUint(buffer, itemTypeOperationAfterCutoff), uint64(i.knownCutoffMs)))
 	}
 	return codec.AppendList(i.batch.AppendTo(buffer), i.indexes, func(index int, buffer []byte) []byte { return codec.AppendUint(buffer, index) })
 }
@@ -41,10 +57,14 @@ func decodeLogRecord(payload []byte) ([]Item, error) {
 			reader.Fail("format version is %d, expected %d", version, logFormatVersion)
 		}
 		for reader.HasMore() {
-			if !reader.ReadBool("batch flag") {
+			if itemType := reader.ReadBounded("item type", itemTypeOperationAfterCutoff); itemType != itemTypeBatch {
+				var knownCutoffMs int64
+				if itemType == itemTypeOperationAfterCutoff {
+					knownCutoffMs = int64(reader.ReadBounded("cutoff time", math.MaxInt64))
+				}
 				// Release 0.2.0 could log an attempt with oversized extensions, which it never sent.
 				if operation := protocol.ReadOversizedOperation(reader); operation.CheckExtensionsSize() == nil {
-					items = append(items, Item{operation: &operation})
+					items = append(items, Item{operation: &operation, knownCutoffMs: knownCutoffMs})
 				}
 				continue
 			}
@@ -194,6 +214,7 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 		return err
 	}
 	if err = m.sweepRecords(true); err == nil {
+		m.cancelCutOffRecords()
 		m.startRequest(request)
 	}
 	m.metrics.setBacklog(&m.backlog, &m.blocked)
@@ -202,7 +223,7 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 
 func (m *Machine) restoreItem(item Item, request *orderedRequest) {
 	if operation := item.operation; item.batch == nil {
-		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), holder: request}
+		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), holder: request, knownCutoffMs: item.knownCutoffMs}
 		restored := m.restoreRecord(logged)
 		request.addRow(logged, restored)
 		if restored != nil && restored.operation == operation && restored.holder == nil { // It replaces a client's batch.

@@ -163,6 +163,7 @@ func (m *Machine) Advance() (Effects, error) {
 		m.startWriteIfDue()
 	}
 	effects := m.effects
+	effects.Items = m.removeCutOffItems(effects.Items)
 	m.effects = Effects{}
 	return effects, m.err
 }

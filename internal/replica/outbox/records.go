@@ -20,6 +20,8 @@ type record struct {
 	backlog      *backlog        // Machine.backlog or Machine.blocked.
 	firstSegment uint32          // No earlier segment of the log holds an attempt of the record.
 	batch        *protocol.Batch // Nil if the node signs the operation.
+	// knownCutoffMs is Machine.getCutoffMs at the admission of an operation that the node signs.
+	knownCutoffMs int64
 
 	// holder is the request that has not released the operation to the router yet, or nil.
 	holder *orderedRequest
@@ -189,6 +191,9 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	if err := m.sweepRecords(checksAll); err != nil {
 		m.Stop(err)
 		return
+	}
+	if checksAll {
+		m.cancelCutOffRecords()
 	}
 	m.adoptForwarded(forwarded)
 	m.pruneAnnouncements()

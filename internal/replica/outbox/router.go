@@ -44,6 +44,9 @@ func (r *Router) ObserveConditions(conditions submission.Conditions) {
 // AddItems queues Effects.Items.
 func (r *Router) AddItems(items []Item) {
 	for _, item := range items {
+		if item.knownCutoffMs < r.GetCutoffMs() && !item.removeOperations(isRevocable) {
+			continue
+		}
 		switch {
 		case item.batch != nil:
 			r.AddBatch(item.batch)

@@ -26,6 +26,8 @@ type ledgerTimes struct {
 type SubmitOptions struct {
 	// Refusal, if not nil, is the Err of every operation that would be a new attempt. A repeat still gets its state.
 	Refusal error
+	// RowErrors has the Err of the operations at its indexes, even if they are repeats.
+	RowErrors map[int]error
 	// WaitTimeout is how long to wait for terminal states. With zero, the response follows the fsync.
 	WaitTimeout time.Duration
 	Authorize   Authorizer
@@ -80,7 +82,7 @@ func (s *Submission) IsComplete() bool { return s.admittedCount == len(s.operati
 func (s *Submission) PrepareRows() {
 	for end := min(len(s.operations), s.admittedCount+MaxStepOperationCount); s.preparedCount < end; s.preparedCount++ {
 		result, operation, times := &s.Results[s.preparedCount], &s.operations[s.preparedCount], s.times
-		if operation.ExpiresAtMs == 0 && s.LimitDefaultExpiry != nil {
+		if result.Err == nil && operation.ExpiresAtMs == 0 && s.LimitDefaultExpiry != nil {
 			times.defaultExpiryMs, result.Err = s.LimitDefaultExpiry(operation, times.defaultExpiryMs)
 		}
 		if result.Err == nil {
@@ -179,9 +181,9 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if loadErr := cmp.Or(s.rowRefusal, s.loadErr); refusal == nil && loadErr != nil && m.addsLoad(*operation) {
 		refusal = loadErr
 	}
-	attempt.sizeBytes, attempt.group = operation.GetMaxSizeBytes(), m.openGroup
+	attempt.sizeBytes, attempt.group, attempt.knownCutoffMs = operation.GetMaxSizeBytes(), m.openGroup, m.getCutoffMs()
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), m.checkAttemptExpiry(operation.ExpiresAtMs, times))
-	if err == nil && operation.Kind != protocol.KindTokenRevocation { // That token may have filled the outbox.
+	if err == nil && !operation.Kind.RevokesToken() {
 		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
 	}
 	if err == nil {
@@ -197,7 +199,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if added == attempt && added.holder == nil && m.overtakesCoveredRows(operation) {
 		m.holdRecord(added)
 	}
-	m.appendItem(Item{operation: operation, isHeld: added.holder != nil})
+	m.appendItem(Item{operation: operation, knownCutoffMs: attempt.knownCutoffMs, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation.GetAttempt()}, record: added, submitted: operation}
 }
 

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -79,7 +78,7 @@ func (s *server) decideApproval(writer http.ResponseWriter, request *http.Reques
 	s.Logger.Info("approval decided", "token", getToken(request).GetName(), "status", approval.Decision.String(), "approval_id", id, "id", state.Operation.ID.String())
 	s.submissionLog.syncRecords()
 	if approval.Decision == tokenstore.Declined {
-		if err := s.confirmDecline(request.Context(), id); err != nil {
+		if err := s.confirmDecline(request.Context(), approval, state.Operation); err != nil {
 			return err
 		}
 	}
@@ -107,10 +106,22 @@ func (s *server) describeDeclineOfSentPayment(approval tokenstore.Approval, stat
 	return describeLateDecline(approval, string(description.Status))
 }
 
-// confirmDecline returns nil once no node of the member can pay under the declined approval with id.
-func (s *server) confirmDecline(ctx context.Context, id protocol.Hash) error {
+// confirmDecline returns nil once no node of the member can pay under the approval declined, which concerns payment.
+func (s *server) confirmDecline(ctx context.Context, declined tokenstore.Approval, payment *protocol.Operation) error {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
+	switch state, isFinal := s.publishDecline(ctx, declined.ID, payment); {
+	case !isFinal:
+		return s.confirmDeclineWithPeers(ctx, declined.ID)
+	case !isUnpaid(state) && s.hasEqualContent(state.Operation, payment):
+		return s.describeDeclineOfSentPayment(declined, state)
+	}
+	return nil
+}
+
+// confirmDeclineWithPeers is confirmDecline without a final cancellation: for an offer, in a stall, without a payment key, and
+// before protocol version 4.
+func (s *server) confirmDeclineWithPeers(ctx context.Context, id protocol.Hash) error {
 	approval, isConfirmed := s.Tokens.FindConfirmedDecline(id)
 	for ; !isConfirmed && ctx.Err() == nil; approval, isConfirmed = s.Tokens.FindConfirmedDecline(id) {
 		time.Sleep(declinePollInterval)
@@ -159,7 +170,7 @@ func (s *server) findApprovedState(approval tokenstore.Approval) (_ outbox.State
 		return outbox.State{}, false, err
 	}
 	if approval.Decision != tokenstore.Waiting {
-		if state, err := s.findState(operation.GetKey()); err == nil && bytes.Equal(s.encodeContent(state.Operation), s.encodeContent(&operation)) {
+		if state, err := s.findState(operation.GetKey()); err == nil && s.hasEqualContent(state.Operation, &operation) {
 			isOtherOffer := s.isOffer(&operation) && state.Operation.ExpiresAtMs != operation.ExpiresAtMs
 			if !isOtherOffer || !isUnpaid(state) {
 				return state, true, nil

@@ -153,6 +153,9 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return withReason("FF01", newFieldProblem(http.StatusBadRequest, "batch", "%v", err))
 	}
+	if batch.NeedsVersion4 && !s.Network.GetCurrentEpoch().IsVersion4() {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the batch needs protocol version 4, which is not active yet")
+	}
 	if err := s.verifyClientBatch(batch, options); err != nil {
 		return newSignatureProblem("batch", err)
 	}
@@ -161,7 +164,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
 	historyErr := s.checkIDHistory(batch, notSentBefore, s.Store.CheckIDCoverage(batch.Member))
 	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), historyErr, s.checkBatchDeadlines(batch), s.tryGovernanceAction(batch))
-	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginSubmission(request, batch.Operations, options, refusal))
+	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginSignedSubmission(request, batch.Operations, options, refusal))
 	return s.writeResults(request.Context(), writer, results, options, readiness)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
@@ -23,12 +24,28 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 	if readiness.refusal != nil { // The epoch that selects the key may be outdated.
 		return readiness.refusal
 	}
+	if err := s.checkOfferExpiry(&terms.Exchange); err != nil {
+		return err
+	}
+	terms.SetCredential(s.encodeCredential(getToken(request)))
 	leg, err := s.signLimitedCounterLeg(request, terms.Exchange, terms.Leg)
 	if err != nil {
 		return readiness.replaceStaleError(err)
 	}
 	offer.CounterLeg.Key, offer.CounterLeg.Signature = leg.Key.String(), terms.FormatSignature(leg.Signature)
 	return writeJSON(writer, http.StatusOK, &offer.CounterLeg)
+}
+
+// checkOfferExpiry refuses an exchange that the ledger could not tell from one that was agreed before the member's suspension.
+func (s *server) checkOfferExpiry(exchange *protocol.Operation) error {
+	head := s.Store.GetHead()
+	minExpiryMs := head.GetMinCounterLegExpiryMs(s.Self, s.Network.Timing)
+	if exchange.ExpiresAtMs >= minExpiryMs || !head.Configuration.IsActive(s.Self) {
+		return nil
+	}
+	return withReason("DT01", newFieldProblem(http.StatusUnprocessableEntity, "expires_at",
+		"the suspension of this member has ended every counter leg that expires before %s; choose a later time",
+		time.UnixMilli(minExpiryMs).UTC().Format(time.RFC3339Nano)))
 }
 
 func (s *server) readAcceptedOffers(writer http.ResponseWriter, request *http.Request) error {

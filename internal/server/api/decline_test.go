@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
@@ -53,7 +54,8 @@ func TestDeclineOfAPaidPaymentIsRefusedAndChangesNothing(t *testing.T) {
 	require.Equal(t, []any{client.ApprovalApproved, client.StatusFinal}, []any{approval.Status, approval.Operation.Status})
 }
 
-func TestDeclineOfAPendingPaymentFails(t *testing.T) {
+func TestDeclineOfAPendingPaymentFailsInAStall(t *testing.T) {
+	testtier.RequireFull(t)
 	node, transfer := apitest.NewLedger(t, 1).Nodes[0], newExpiringTransfer("5")
 	secret, approvalID := approvePayment(t, node, transfer)
 	payer := connectWithSecret(node, secret)
@@ -73,7 +75,7 @@ func TestDeclineOfASignedOfferFails(t *testing.T) {
 
 func TestDeclineSucceedsOnlyIfNoOtherNodeHasSentThePayment(t *testing.T) {
 	for _, isSent := range []bool{false, true} {
-		ledger, transfer := apitest.NewLedgerWithSecondary(t), newTransfer("5")
+		ledger, transfer := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion3Fixture(4, 4, 4)), newTransfer("5")
 		secret, approvalID := approvePayment(t, ledger.Nodes[0], transfer)
 		ledger.SendTokens(ledger.Nodes[0], ledger.Nodes[1])
 		payer := connectWithSecret(ledger.Nodes[1], secret)

@@ -41,6 +41,7 @@ type server struct {
 
 	responseCounter       *prometheus.CounterVec
 	verifiableMemoLimiter *rate.Limiter
+	charges               *chargeCounter
 }
 
 // handlerFunc either writes a response and returns nil, or writes nothing and returns an error.
@@ -52,8 +53,8 @@ type Handler struct {
 	httpServer    *httpserver.Server
 	drain         *drainState
 	submissionLog *submissionLog
-	// republishRevocations runs until its context ends.
-	republishRevocations func(context.Context)
+	// backgroundTasks run until their context ends.
+	backgroundTasks []func(context.Context)
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -78,6 +79,7 @@ func NewHandler(config Config) *Handler {
 	}
 	server.verifiableMemoLimiter = memo.NewVerifiableLimiter()
 	server.barrier = newSharedBarrier()
+	server.charges = &chargeCounter{Config: &server.Config}
 	server.submissionLog = newSubmissionLog(config.Logger)
 	server.submissionLog.syncOutput = config.SyncLog
 	server.registerMonitoring()
@@ -110,7 +112,8 @@ func NewHandler(config Config) *Handler {
 	mux.Handle("/", server.newRouteHandler(route{class: classHealth, ignoresParameters: true, handle: func(writer http.ResponseWriter, request *http.Request) error {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
-	return &Handler{mux, server.httpServer, &server.drain, server.submissionLog, server.republishRevocations}
+	backgroundTasks := []func(context.Context){server.republishRevocations, server.charges.countUntilCanceled}
+	return &Handler{mux, server.httpServer, &server.drain, server.submissionLog, backgroundTasks}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {

@@ -30,12 +30,21 @@ func (s *server) newRevocationExpiryMs() int64 {
 	return s.Network.GetSlotTimeMs(s.Store.GetHead().Checkpoint.Slot) + lifetimeMs/2 + rand.Int64N(lifetimeMs/4)
 }
 
-// submitRevocations returns the final entries with ids, or an error once ctx has ended or revocationTimeout has passed.
-func (s *server) submitRevocations(ctx context.Context, expiresAtMs int64, ids ...protocol.OperationID) ([]outbox.Result, error) {
+func (s *server) buildRevocations(expiresAtMs int64, ids []protocol.OperationID) []protocol.Operation {
 	revocations := make([]protocol.Operation, len(ids))
 	for index, id := range ids {
 		revocations[index] = protocol.BuildTokenRevocation(s.Store.GetHead().Configuration, s.Self, id, expiresAtMs)
 	}
+	return revocations
+}
+
+// submitRevocations is finalizeRevocations for the token revocations with ids.
+func (s *server) submitRevocations(ctx context.Context, expiresAtMs int64, ids ...protocol.OperationID) ([]outbox.Result, error) {
+	return s.finalizeRevocations(ctx, s.buildRevocations(expiresAtMs, ids))
+}
+
+// finalizeRevocations returns the final entries of revocations, or an error once ctx has ended or revocationTimeout has passed.
+func (s *server) finalizeRevocations(ctx context.Context, revocations []protocol.Operation) ([]outbox.Result, error) {
 	results := s.Submissions.Submit(ctx, revocations, outbox.SubmitOptions{WaitTimeout: revocationTimeout})
 	for _, result := range results {
 		if result.Err != nil || result.Status != outbox.StatusFinal {
@@ -67,10 +76,18 @@ func (s *server) revokeOnLedger(ctx context.Context, name string, ids []protocol
 }
 
 // publishRevocation returns nil once no node of the member can accept a token with name, which this node has revoked.
+// Unless fenceName returns errNoFence, the token's pending operations and counter legs have then ended too.
 func (s *server) publishRevocation(ctx context.Context, name string) error {
 	ids, err := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, name)
 	if err != nil {
 		return err
+	}
+	if err := s.fenceName(ctx, name, ids); err == nil {
+		return nil
+	} else if !errors.Is(err, errNoFence) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"token %q is revoked at this node, but its pending payments may still pay, and the member's other nodes may still accept it: %v; "+
+				"repeat the request here or at another node of the member", name, err)
 	}
 	if s.isOnlyNode() {
 		if s.canPublishRevocations() {
@@ -130,11 +147,12 @@ func (s *server) republishRevocations(ctx context.Context) {
 		if s.Tokens.CountTokens() == 0 || !s.canPublishRevocations() {
 			continue
 		}
+		fenceErr := s.republishFences(ctx)
 		ids, err := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, "")
 		if len(ids) > 0 {
 			_, err = s.submitRevocations(ctx, s.newRevocationExpiryMs(), ids[:min(len(ids), maxRepublicationCount)]...)
 		}
-		if err != nil && ctx.Err() == nil {
+		if err = errors.Join(err, fenceErr); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("failed to publish the revocations of tokens", "count", len(ids), "error", err)
 		}
 	}

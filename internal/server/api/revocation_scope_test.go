@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
@@ -71,7 +72,7 @@ func TestNameIsNotReusedWhileItsRevocationIsInTransit(t *testing.T) {
 }
 
 func TestSyncingNodeDoesNotAssumeThatItIsTheOnlyOne(t *testing.T) {
-	node, ctx := apitest.NewLedger(t, 1).Nodes[0], t.Context()
+	node, ctx := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)).Nodes[0], t.Context()
 	clerk := connectWithToken(t, node, clerkRequest).Client
 	node.SetState(client.NodeSyncing)
 	assertCode(t, client.CodeSyncing, getError(clerk.CreateToken(ctx, client.TokenRequest{Name: "successor", Scopes: clerkRequest.Scopes})))
@@ -87,23 +88,23 @@ func TestOnlyNodePutsARevocationOnTheLedger(t *testing.T) {
 	node := ledger.Nodes[0]
 	connectWithToken(t, node, clerkRequest)
 	must(node.Client.RevokeToken(ctx, "clerk"))
-	require.Len(t, must(node.Client.ReadLedger(ctx, client.LedgerQuery{})).Entries, 1)
+	require.Len(t, must(node.Client.ReadLedger(ctx, client.LedgerQuery{})).Entries, 2, "the fence and the token's revocation")
 }
 
-func TestRevocationOfAStallReachesTheLedgerAfterwards(t *testing.T) {
+func TestRevocationOfASyncingNodeReachesTheLedgerAfterwards(t *testing.T) {
 	testtier.RequireFull(t)
 	ledger, ctx := apitest.NewLedger(t, 1), t.Context()
 	node := ledger.Nodes[0]
 	connectWithToken(t, node, clerkRequest)
-	node.SetState(client.NodeStalled)
-	must(node.Client.RevokeToken(ctx, "clerk"))
+	node.SetState(client.NodeSyncing)
+	assertCode(t, client.CodeUnavailable, getError(node.Client.RevokeToken(ctx, "clerk")))
 	node.SetState(client.NodeReady)
 	ledger.StartFinalizing()
-	require.Eventually(t, func() bool { return len(must(node.Client.ReadLedger(ctx, client.LedgerQuery{})).Entries) == 1 }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return len(must(node.Client.ReadLedger(ctx, client.LedgerQuery{})).Entries) == 2 }, time.Minute, 10*time.Millisecond)
 }
 
-func TestRevocationInAHistoryGapIsNotTakenForAbsent(t *testing.T) {
-	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
+// revokeInHistoryGap revokes "clerk" in history that the secondary node of ledger lacks, and returns that token's client of the node.
+func revokeInHistoryGap(t *testing.T, ledger *apitest.Ledger) *client.Client {
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
 	secret := connectWithToken(t, primary, clerkRequest).Token
 	ledger.SendTokens(primary, secondary)
@@ -111,8 +112,16 @@ func TestRevocationInAHistoryGapIsNotTakenForAbsent(t *testing.T) {
 	revokeWhileFinalizing(t, ledger, primary)
 	ledger.PassDuplicateWindow()
 	ledger.StartFromSnapshot(secondary)
+	return connectWithSecret(secondary, secret)
+}
 
-	clerk := connectWithSecret(secondary, secret)
+func TestFenceInAHistoryGapRevokesItsToken(t *testing.T) {
+	assertCode(t, client.CodeUnauthenticated, sendPayment(t, revokeInHistoryGap(t, apitest.NewLedgerWithSecondary(t))))
+}
+
+func TestRevocationInAHistoryGapIsNotTakenForAbsent(t *testing.T) {
+	ledger, ctx := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion3Fixture(4, 4, 4)), t.Context()
+	secondary, clerk := ledger.Nodes[1], revokeInHistoryGap(t, ledger)
 	assertCode(t, client.CodeUnavailable, getError(clerk.CreateToken(ctx, client.TokenRequest{Name: "successor", Scopes: clerkRequest.Scopes})))
 	assertCode(t, client.CodeUnavailable, getError(clerk.ReadLedger(ctx, client.LedgerQuery{})))
 	newcomer := connectWithToken(t, secondary, client.TokenRequest{Name: "newcomer", Scopes: clerkRequest.Scopes}).Client

@@ -14,6 +14,8 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 	defer background.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	background.Go(func() { handler.republishRevocations(ctx) })
+	for _, runTask := range handler.backgroundTasks {
+		background.Go(func() { runTask(ctx) })
+	}
 	return handler.httpServer.Serve(ctx, listener, handler, tlsConfig)
 }

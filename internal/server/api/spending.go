@@ -13,9 +13,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// beginSubmission logs operations, and returns the options that apply the token's limits to them. The
-// caller must then pass both to the outbox.
+// beginSubmission is beginSignedSubmission for operations that the node will sign. It adds the token's credential to them.
 func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error) outbox.SubmitOptions {
+	addCredential(operations, s.encodeCredential(getToken(request)))
+	return s.beginSignedSubmission(request, operations, options, refusal)
+}
+
+// beginSignedSubmission logs operations, and returns the options that apply the token's limits to them. The
+// caller must then pass both to the outbox.
+func (s *server) beginSignedSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error) outbox.SubmitOptions {
 	token, tokenErr := getToken(request), s.confirmToken(request)
 	isNoDecision := func(operation protocol.Operation) bool { return !operation.Kind.IsDecision() }
 	if errors.Is(tokenErr, tokenstore.ErrRevocationUnknown) && s.isOnlyNode() && !slices.ContainsFunc(operations, isNoDecision) {
@@ -33,11 +39,12 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 	for index := range operations {
 		payments[index] = s.describePayment(&operations[index])
 	}
-	spending, err := s.Tokens.BeginSpending(token, payments)
+	spending, err := s.beginSpending(request, payments)
 	if err != nil {
 		submitOptions.Refusal = s.convertToProblem(err)
 		return submitOptions
 	}
+	submitOptions.RowErrors = s.listDeclineRefusals(spending, operations)
 	var denial error
 	submitOptions.Authorize = func(indexes ...int) error {
 		err := authorizeAttempts(spending, indexes)
@@ -46,6 +53,14 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 	}
 	submitOptions.EndAdmission = func() { s.endSpending(request, spending, denial) }
 	return submitOptions
+}
+
+// beginSpending is tokenstore.Store.BeginSpending with the refunds of every final entry.
+func (s *server) beginSpending(request *http.Request, payments []tokenstore.Payment) (*tokenstore.Spending, error) {
+	if err := s.charges.countCharges(request.Context()); err != nil {
+		return nil, err
+	}
+	return s.Tokens.BeginSpending(getToken(request), payments)
 }
 
 func authorizeAttempts(spending *tokenstore.Spending, indexes []int) error {
@@ -66,10 +81,15 @@ func (s *server) endSpending(request *http.Request, spending *tokenstore.Spendin
 	}
 }
 
-// describePayment returns what operation takes from the member's accounts or from its cap as an issuer.
-func (s *server) describePayment(operation *protocol.Operation) tokenstore.Payment {
+// isOwnPayment reports whether member signs operation, and operation takes from its accounts or from its cap as an issuer.
+func isOwnPayment(member protocol.MemberIndex, operation *protocol.Operation) bool {
 	memberEffect, _ := operation.Kind.GetEffects()
-	if operation.Member != s.Self || (memberEffect != protocol.EffectDebit && operation.Kind != protocol.KindIssue) {
+	return operation.Member == member && (memberEffect == protocol.EffectDebit || operation.Kind == protocol.KindIssue)
+}
+
+// describePayment returns what operation takes from the member.
+func (s *server) describePayment(operation *protocol.Operation) tokenstore.Payment {
+	if !isOwnPayment(s.Self, operation) {
 		return tokenstore.Payment{}
 	}
 	return tokenstore.Payment{Amount: operation.Amount, Currency: operation.Currency, Operation: operation, EncodeContent: s.encodeContent}
@@ -104,6 +124,9 @@ func (s *server) signLimitedCounterLeg(request *http.Request, exchange protocol.
 	var requestID protocol.Hash
 	if token.HasLimits() { // A backup holds it, and must confirm no guess of the root token.
 		requestID = token.ComputePaymentID(payment)
+		if err := cmp.Or(s.checkOfferDecline(requestID), s.charges.countCharges(request.Context())); err != nil {
+			return protocol.CounterLeg{}, err
+		}
 	}
 	return s.Submissions.SignCounterLeg(exchange, leg, requestID, func(isRepeat bool) error {
 		err := s.confirmToken(request)

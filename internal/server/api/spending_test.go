@@ -37,6 +37,7 @@ func TestUnwritableUsageRefusesTheSubmission(t *testing.T) {
 	}
 	failure.On()
 	s := &server{Config: Config{Network: newFixtureNetwork(), Store: openGenesisStore(t), Node: readyNode{}, Tokens: store, Logger: slog.New(slog.DiscardHandler)}, budget: newBudget(nil, 1)}
+	s.charges = &chargeCounter{Config: &s.Config, hasCountedPending: true}
 	request := httptest.NewRequestWithContext(context.WithValue(t.Context(), tokenKey{}, store.FindToken(token.Secret)), http.MethodPost, "/v1/transfers", nil)
 	options := s.beginSubmission(request, []protocol.Operation{protocoltest.NewTransfer(1, 0, 1, 5, 0)}, responseOptions{}, nil)
 	if options.Refusal == nil {

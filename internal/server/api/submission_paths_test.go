@@ -29,7 +29,7 @@ func TestConcurrentTransfersAndMessagesFollowEveryPaymentRule(t *testing.T) {
 			r.setPolicy(client.IncomingRequireAcceptance)
 			reader := connectWithToken(t, r.Nodes[0], client.TokenRequest{Name: "reader", Scopes: []client.Scope{client.ScopeRead, client.ScopeReadMemos}})
 			payer := connectWithToken(t, r.Nodes[0], client.TokenRequest{
-				Name: "payer", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", Daily: "2500000", ApprovalThreshold: "1"}},
+				Name: "payer", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", Daily: "1500000", ApprovalThreshold: "1"}},
 			})
 			assertContains(t, path.sendPayment(reader, 1), client.CodeMissingScope)
 			assertContains(t, path.sendPayment(payer, 1), client.CodeApprovalRequired)

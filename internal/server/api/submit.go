@@ -107,7 +107,8 @@ func (s *server) submitExchange(writer http.ResponseWriter, request *http.Reques
 		operation, isSealed, err := operationbuilder.BuildExchange(s.Network.GenesisHash, s.Network.GetCurrentEpoch(), s.Self,
 			operationbuilder.Fields(body.TransferRequest), operationbuilder.CounterLegFields(body.CounterLeg))
 		// Such a counter leg comes from a node that is ahead of this one, which may have paid the request.
-		if errors.Is(err, memo.ErrUnknownGeneration) || (err == nil && isSealed && !s.Network.GetCurrentEpoch().IsVersion2()) {
+		isAhead := err == nil && operation.NeedsVersion4() && !s.Network.GetCurrentEpoch().IsVersion4()
+		if isAhead || errors.Is(err, memo.ErrUnknownGeneration) || (err == nil && isSealed && !s.Network.GetCurrentEpoch().IsVersion2()) {
 			return operation, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 				"counter_leg.signature names a protocol version or a memo key that this node's ledger does not have yet")
 		}

@@ -14,6 +14,10 @@ type tokenLedger struct{ *server }
 
 func (l tokenLedger) GetSize() uint64 { return l.Store.GetHead().Checkpoint.LedgerSize }
 
+func (l tokenLedger) IsFenced(credential protocol.Credential) bool {
+	return l.Store.GetHead().Records.IsFenced(l.Self, credential)
+}
+
 func (l tokenLedger) FindGapEnd() *tokenstore.LedgerEntry {
 	gap, hasGap := errors.AsType[*statestore.PrunedError](l.Store.CheckIDCoverage(l.Self))
 	if !hasGap {

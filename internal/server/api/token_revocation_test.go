@@ -30,9 +30,10 @@ func TestRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
 	}
 	require.ErrorContains(t, getError(clerk.SubmitTransfer(t.Context(), newRemittance(), untilTerminal)), `token "clerk" is revoked`)
 	entries := must(ledger.Nodes[1].Client.ReadLedger(t.Context(), client.LedgerQuery{})).Entries
-	require.Len(t, entries, 4, "the transfer, the token's revocation, and that of its name for each request")
-	for _, entry := range entries[1:] {
-		require.Equal(t, []any{"token_revocation", client.StatusFinal}, []any{entry.Type, entry.Status})
+	expectedTypes := []string{"transfer", "fence", "token_revocation", "fence", "fence", "fence"} // Each request writes two fences.
+	require.Len(t, entries, len(expectedTypes))
+	for index, entry := range entries {
+		require.Equal(t, []any{expectedTypes[index], client.StatusFinal}, []any{entry.Type, entry.Status})
 	}
 }
 

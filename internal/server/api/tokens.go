@@ -79,6 +79,9 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 	if err := s.checkNameIsReusable(request.Context(), body.Name); err != nil {
 		return err
 	}
+	if err := s.checkCredentialIsNew(request.Context(), body.Name); err != nil {
+		return err
+	}
 	if err := s.confirmToken(request); err != nil {
 		return err
 	}
@@ -92,7 +95,10 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 	return writeJSON(writer, http.StatusOK, &token)
 }
 
-func (s *server) listTokens(writer http.ResponseWriter, _ *http.Request) error {
+func (s *server) listTokens(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.charges.countCharges(request.Context()); err != nil {
+		return err
+	}
 	for _, token := range s.Tokens.ListTokens() {
 		if err := s.applyLedgerRevocation(token); err != nil {
 			return err

@@ -52,6 +52,7 @@ func listPaymentMethods(t *testing.T, ledger *apitest.Ledger, payer *client.Clie
 	signer := must(client.NewSigner(must(ledger.Nodes[0].Client.GetNetwork(ctx)), "member-000", ed25519.NewKeyFromSeed(seed[:])))
 	leg := client.CounterLeg{DebitAccount: "usd", CreditAccount: "usd", Amount: "10", Currency: "USD"}
 	exchange := client.ExchangeRequest{TransferRequest: transfers[4], CounterLeg: leg}
+	exchange.CounterLeg.DebitAccount, exchange.CounterLeg.CreditAccount, exchange.CounterLeg.Currency = "eur", "eur", "EUR"
 	exchange.CounterLeg = must(other.SignCounterLeg(ctx, client.ExchangeOffer{Debtor: "member-000", ExchangeRequest: exchange}))
 	offer := client.ExchangeOffer{Debtor: "member-001", ExchangeRequest: client.ExchangeRequest{TransferRequest: transfers[5], CounterLeg: leg}}
 	payback := client.ReturnRequest{ID: uuid.NewString(), OriginalDebtor: "member-001", OriginalID: must(other.SubmitTransfer(ctx, transfers[6], wait)).ID, Amount: "10", Reason: "AC04"}

@@ -56,6 +56,7 @@ func (n *node) openTokens() error {
 		IsCurrent: func() bool {
 			return n.status.Load() != nil && n.GetStatus().State == client.NodeReady && !n.network.IsFinalityBehind(n.clock.GetTime(), n.state.GetHead().Checkpoint.Slot)
 		},
+		IdentityKey:          protocol.NewSigner(n.Keys.Identity).GetPublicKey(),
 		FindRegistrationTime: n.findRegistrationTime,
 		ListFormerPeers:      n.listFormerTokenPeerKeys,
 		CountNodes:           n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,

@@ -38,6 +38,9 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 	}
 	var synced outbox.Signal
 	submission.Authorize, submission.LimitDefaultExpiry = options.Authorize, options.LimitDefaultExpiry
+	for index, err := range options.RowErrors {
+		submission.Results[index].Err = err
+	}
 	for !submission.IsComplete() {
 		submission.PrepareRows()
 		s.runStep(func() {

@@ -35,6 +35,8 @@ type Ledger interface {
 	FindGapEnd() *LedgerEntry
 	// FindEntry returns the member's entry with id, or nil if the node holds none.
 	FindEntry(id protocol.OperationID) (*LedgerEntry, error)
+	// IsFenced reports whether a fence of the member has ended credential. The result does not depend on the node's history.
+	IsFenced(credential protocol.Credential) bool
 }
 
 func deriveRevocationID(data []byte) protocol.OperationID {
@@ -94,6 +96,9 @@ func (s *Store) ListUnpublishedRevocationIDs(ledger Ledger, name string) (ids []
 
 // findRevocation reports whether ledger revokes t. If not, no entry for its name below nextNameIndex can.
 func (t *Token) findRevocation(ledger Ledger, hasGap bool) (isRevoked bool, nextNameIndex uint64, _ error) {
+	if ledger.IsFenced(t.credential) {
+		return true, 0, nil
+	}
 	if entry, err := ledger.FindEntry(t.computeRevocationID()); err != nil || entry != nil {
 		return entry != nil, 0, err
 	}

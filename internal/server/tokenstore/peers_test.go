@@ -174,3 +174,7 @@ func TestSearchForARevocationOfANameContinuesBehindAGap(t *testing.T) {
 	require.NoError(t, store.ApplyLedgerRevocation(token, ledger))
 	require.True(t, token.IsRevoked())
 }
+
+func (*singleEntryLedger) IsFenced(protocol.Credential) bool { return false }
+
+func (*gapLedger) IsFenced(protocol.Credential) bool { return false }

@@ -80,6 +80,19 @@ func (p *Spending) addHolds(sums map[protocol.CurrencyCode]uint64) {
 // MarkCharged notes that the token was charged for the payment at index before. It still needs its approval.
 func (p *Spending) MarkCharged(index int) { p.payments[index].isCharged = true }
 
+// ListDeclines returns the ErrApprovalDeclined of each declined payment, by its index.
+func (p *Spending) ListDeclines() map[int]error {
+	p.store.mutex.Lock()
+	defer p.store.mutex.Unlock()
+	declines := map[int]error{}
+	for index, id := range p.approvalIDs {
+		if approval := p.store.approvals[id]; approval.Decision == Declined {
+			declines[index] = newDeclinedError(approval)
+		}
+	}
+	return declines
+}
+
 // AuthorizePayments charges all of the payments at indexes, or none. It does not wait for a disk.
 func (p *Spending) AuthorizePayments(indexes ...int) (err error) {
 	p.store.mutex.Lock()

@@ -3,6 +3,7 @@ package apitest
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"io"
 	"log/slog"
 	"net"
@@ -28,6 +29,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
+
+// NextPaymentKeyPurpose selects, in protocoltest.GetSigner, a payment key that each node holds and genesis does not list.
+const NextPaymentKeyPurpose = "next payment"
 
 // Node is one member's API on a loopback port.
 type Node struct {
@@ -79,7 +83,7 @@ func (l *Ledger) runNode(node *Node) {
 	node.SetState(client.NodeReady)
 	node.chain.Store(new([]*ledger.Diff))
 	registry, logger := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(l.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-	paymentSigner := protocoltest.GetSigner(member, "payment")
+	var paymentSigner protocol.Signer = protocol.NewKeySet(protocoltest.GetSeed(member, "payment"), protocoltest.GetSeed(member, NextPaymentKeyPurpose))
 	keyring, err := memo.NewKeyring(l.network, member, [][32]byte{protocoltest.GetSeed(member, "memo")})
 	l.checkError(err)
 	storeConfig := l.getStoreConfig(member, node.storeDirectory)
@@ -108,6 +112,7 @@ func (l *Ledger) runNode(node *Node) {
 	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
 	node.Tokens, err = tokenstore.Open(tokenstore.Config{
 		FS: vfs.Default, Directory: node.tokensDirectory, RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
+		IdentityKey:   sha256.Sum256([]byte(node.tokensDirectory)),
 		ListPeers:     func() []protocol.PublicKey { return l.network.GetCurrentEpoch().ListIdentityKeys(member)[1:] },
 		IsCurrent:     func() bool { return !node.IsBehind.Load() },
 		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+// From protocol version 4 on, a decline is also a ledger entry, so it holds at every node and outlasts the tokens directory. The entry
+// of a payment is the cancellation of its ID. An offer has another member's ID, so its entry is a token revocation.
+
+// publishDecline submits the entry of the declined approval with id. It returns the final state of the payment's ID if that is known
+// within revocationTimeout. Otherwise the token stores of the member's nodes must confirm the decline.
+func (s *server) publishDecline(ctx context.Context, id protocol.Hash, payment *protocol.Operation) (_ outbox.State, isFinal bool) {
+	if !s.Store.GetHead().Configuration.IsVersion4() {
+		return outbox.State{}, false
+	}
+	if s.isOffer(payment) {
+		revocations := s.buildRevocations(s.newRevocationExpiryMs(), []protocol.OperationID{tokenstore.ComputeDeclineID(id)})
+		s.Submissions.Submit(ctx, revocations, outbox.SubmitOptions{})
+		return outbox.State{}, false
+	}
+	known, err := s.findState(payment.GetKey())
+	if err == nil && known.Operation.Kind != protocol.KindCancellation && !s.hasEqualContent(known.Operation, payment) {
+		return known, known.Status.IsTerminal() // The decline must not cancel another payment.
+	}
+	// The cancellation holds no attempt, since a payment that was never sent is not public.
+	cancellations := []protocol.Operation{*protocol.NewCancellation(payment.GetKey(), 0)}
+	result := s.Submissions.Submit(ctx, cancellations, outbox.SubmitOptions{WaitTimeout: revocationTimeout})[0]
+	return result.State, result.Err == nil && result.Status.IsTerminal()
+}
+
+func (s *server) hasEqualContent(left, right *protocol.Operation) bool {
+	return bytes.Equal(s.encodeContent(left), s.encodeContent(right))
+}
+
+// listDeclineRefusals returns, by index in operations, the error of each declined payment whose ID is cancelled. Its repeat thus
+// gets the same refusal before and after the cancellation.
+func (s *server) listDeclineRefusals(spending *tokenstore.Spending, operations []protocol.Operation) map[int]error {
+	refusals := spending.ListDeclines()
+	for index := range refusals {
+		if state, err := s.findState(operations[index].GetKey()); err != nil || state.Operation.Kind != protocol.KindCancellation {
+			delete(refusals, index)
+		}
+	}
+	return refusals
+}
+
+// checkOfferDecline returns an error if the ledger or the outbox has the decline of the offer with approvalID.
+func (s *server) checkOfferDecline(approvalID protocol.Hash) error {
+	id := tokenstore.ComputeDeclineID(approvalID)
+	isPending := s.isPendingRevocation(id)
+	entry, err := tokenLedger{s}.FindEntry(id)
+	if isPending || entry != nil {
+		return fmt.Errorf("%w: the offer of approval %s was declined", tokenstore.ErrApprovalDeclined, approvalID)
+	}
+	return err
+}
