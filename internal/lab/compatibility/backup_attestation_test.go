@@ -42,10 +42,11 @@ func waitForStatus(t *testing.T, apiClient *client.Client, description string, c
 	})
 }
 
-func TestSignersAttestAReleasedBackupAndCompleteItsHistory(t *testing.T) {
+// Only a running ledger shows that its signers' keys are not retired, and this one is read-only.
+func TestUnsignedBackupOfAReadOnlyLedgerGetsItsHistoryButServesNothing(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	directory, genesis := extractArchive(t, releaseArchivePath)
+	directory, _ := extractArchive(t, releaseArchivePath)
 	configs := loadSignerConfigs(t, directory)
 	require.NoError(t, os.RemoveAll(configs[0].DataDirectory))
 	_, err := node.Restore(t.Context(), configs[0], bytes.NewReader(readFile(t, directory, "member-000.backup")))
@@ -62,12 +63,9 @@ func TestSignersAttestAReleasedBackupAndCompleteItsHistory(t *testing.T) {
 
 	startNode(t, configs[2])
 	startNode(t, configs[3])
-	waitForStatus(t, restored, "an attested state without a gap", func(status client.StatusReport) bool {
-		return status.State == client.NodeStalled && len(status.History.MemberGaps) == 0
-	})
-	require.NoFileExists(t, markerPath)
-	assertMemberTransfers(t, restored, genesis, "member-000", 0)
-	statement, err := restored.ReadStatement(newContext(t), client.StatementQuery{Member: "member-000", Account: "usd"})
+	waitForStatus(t, restored, "a history without a gap", func(status client.StatusReport) bool { return len(status.History.MemberGaps) == 0 })
+	status, err = restored.GetStatus(newContext(t))
 	require.NoError(t, err)
-	assertFields(t, "statement", []any{"1000.00", "1287.25", 3}, []any{statement.OpeningBalance, statement.ClosingBalance, len(statement.Entries)})
+	require.Equal(t, client.NodeSyncing, status.State)
+	require.FileExists(t, markerPath)
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -105,7 +106,7 @@ func (r *upgradeRun) sendReleasedRound(ctx context.Context, index int) error {
 	ctx, cancel := context.WithTimeout(ctx, devnettest.Timeout)
 	defer cancel()
 	node, commandID, signedID, returnID := r.Nodes[index], uuid.NewString(), uuid.NewString(), uuid.NewString()
-	_, err := r.runCommand(ctx, r.releasedBinary, index, "transfer", "--id="+commandID, "--from=usd", "--to=member-000/usd", "--amount=1", "--currency=USD")
+	err := r.repeatReleasedCommand(ctx, index, "transfer", "--id="+commandID, "--from=usd", "--to=member-000/usd", "--amount=1", "--currency=USD")
 	if err != nil {
 		return err
 	}
@@ -116,13 +117,22 @@ func (r *upgradeRun) sendReleasedRound(ctx context.Context, index int) error {
 	if _, err = r.retryingClients[0].GetTransfer(ctx, node.Member, commandID, untilTerminal); err != nil {
 		return err
 	}
-	if _, err = r.runCommand(ctx, r.releasedBinary, 0, "transfer", "return", "--id="+returnID, "--amount=1", "--reason=FOCR", node.Member+"/"+commandID); err != nil {
+	if err = r.repeatReleasedCommand(ctx, 0, "transfer", "return", "--id="+returnID, "--amount=1", "--reason=FOCR", node.Member+"/"+commandID); err != nil {
 		return err
 	}
 	for _, id := range []string{commandID, signedID, returnID} {
 		r.statuses.Store(id, client.StatusFinal)
 	}
 	return nil
+}
+
+// repeatReleasedCommand runs the command again while its node is down, as the command's error tells a user to.
+func (r *upgradeRun) repeatReleasedCommand(ctx context.Context, index int, arguments ...string) error {
+	for ticks := time.Tick(100 * time.Millisecond); ; <-ticks {
+		if output, err := r.runCommand(ctx, r.releasedBinary, index, arguments...); err == nil || !strings.Contains(output, "connection refused") {
+			return err
+		}
+	}
 }
 
 // buildSigningClient builds testdata/signing-client in the module of the previous release.
@@ -159,8 +169,11 @@ func (r *upgradeRun) startLoad(indexes ...int) (waitForRounds, stopLoad func()) 
 	}
 	r.t.Cleanup(func() { _ = group.Wait() }) // The test's context has ended.
 	return func() {
+		var minCounts []int64
 		for worker := range roundCounts {
-			minCount := roundCounts[worker].Load() + 2
+			minCounts = append(minCounts, roundCounts[worker].Load()+2)
+		}
+		for worker, minCount := range minCounts {
 			devnettest.WaitUntil(r.t, "rounds of the load", func() bool { return ctx.Err() != nil || roundCounts[worker].Load() >= minCount })
 		}
 		if ctx.Err() != nil {
@@ -252,11 +265,11 @@ func TestNetworkOfRelease030UpgradesAndActivatesVersion4UnderLoad(t *testing.T) 
 	require.NoError(t, r.StartAndWait(newContext(t)))
 	r.runReleasedCommand(acceptingIndex, "account", "policy", "usd", "--incoming=require_acceptance")
 	unfunded, accepted, expiredBefore, expiredAcross, pending := newUnfundedTransfer(), newTransfer(acceptingIndex), newTransfer(1), newTransfer(1), newTransfer(1)
-	rejection := r.requireTransfer(2, unfunded, untilTerminal, client.StatusRejected)
+	r.requireTransfer(2, unfunded, untilTerminal, client.StatusRejected)
 	r.requireTransfer(2, accepted, untilReserved, client.StatusReserved)
 	r.strandTransfers(expiredBefore, newTransfer(1))
 	r.startNodes(t, keylessIndex)
-	expiredBefore.RetryOf = r.requireLookup(expiredBefore, client.StatusExpired).MarkerPosition
+	r.requireLookup(expiredBefore, client.StatusExpired)
 
 	waitForRounds, stopLoad := r.startLoad(0, 1, 2, upgradedMemberCount)
 	for _, index := range []int{upgradedMemberCount, 1, 0, keylessIndex, 3, 2} {
@@ -275,13 +288,13 @@ func TestNetworkOfRelease030UpgradesAndActivatesVersion4UnderLoad(t *testing.T) 
 	waitForRounds()
 
 	r.requireLookup(pending, client.StatusFinal)
-	expiredAcross.RetryOf = r.requireLookup(expiredAcross, client.StatusExpired).MarkerPosition
 	for _, retry := range []client.TransferRequest{expiredBefore, expiredAcross} {
-		require.NotNil(t, retry.RetryOf)
+		retry.ID = r.requireLookup(retry, client.StatusExpired).RetryID
 		r.submitSigned(retry, untilTerminal)
 		r.requireLookup(retry, client.StatusFinal)
 	}
-	unfunded.Amount, unfunded.RetryOf = "1", rejection.Position
+	unfunded.ID = r.requireTransfer(2, unfunded, untilTerminal, client.StatusRejected).RetryID
+	unfunded.Amount = "1"
 	r.requireTransfer(2, unfunded, untilTerminal, client.StatusFinal)
 	require.NoError(t, r.acceptTransfer(newContext(t), r.Nodes[2].Member, accepted.ID))
 	r.requireTransfer(2, accepted, untilTerminal, client.StatusFinal)

@@ -23,6 +23,10 @@ type attackTrace struct {
 	hasLargeBlock, hasRevelation, hasEarlySkip bool
 }
 
+// scheduleVersion is the genesis version of the tests whose seeds stand for particular producer schedules. A schedule follows
+// from the genesis hash, so another version amounts to another seed. Versions 3 and 4 order blocks and vote alike.
+const scheduleVersion = protocol.Version3
+
 func newScenarioConfig(t *testing.T, scenario Scenario, version uint32) Config {
 	t.Helper()
 	scenario.MemberCount, scenario.ProducerCount, scenario.SignerCount, scenario.TransfersPerSecond = 16, 16, 16, 8000
@@ -122,15 +126,13 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 	for _, name := range slices.Concat(byzantine.Attacks, byzantine.CoordinationAttacks) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, version := range liveVersions {
-				expected, actual := expectedTraces[name], traceAttack(t, name, version, 1)
-				// A revelation needs a split of the honest votes, which some schedules lack.
-				for seed := uint64(2); seed <= 3 && expected.hasRevelation && !actual.hasRevelation; seed++ {
-					actual = traceAttack(t, name, version, seed)
-				}
-				if actual != expected {
-					t.Errorf("version %d: expected %+v, actual %+v", version, expected, actual)
-				}
+			expected, actual := expectedTraces[name], traceAttack(t, name, scheduleVersion, 1)
+			// A revelation needs a split of the honest votes, which some schedules lack.
+			for seed := uint64(2); seed <= 3 && expected.hasRevelation && !actual.hasRevelation; seed++ {
+				actual = traceAttack(t, name, scheduleVersion, seed)
+			}
+			if actual != expected {
+				t.Errorf("expected %+v, actual %+v", expected, actual)
 			}
 		})
 	}

@@ -19,6 +19,7 @@ func runSeedsOnHarsh(t *testing.T, scenario Scenario, seedCount uint64, test fun
 			t.Parallel()
 			config, err := scenario.NewConfig(seed)
 			require.NoError(t, err)
+			config.ProtocolVersion = scheduleVersion
 			test(t, config)
 		})
 	}

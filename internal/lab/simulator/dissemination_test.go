@@ -40,7 +40,7 @@ func BenchmarkRandomFaultsWithRelays(b *testing.B) {
 
 func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
 	testtier.RequireFull(t)
-	config := newDisseminationConfig(1, "wan", "healthy", 10, 45, 0)
+	config := newDisseminationConfig(1, "wan", "healthy", 10, 75, 0) // A third of the signers are relays.
 	config.TransfersPerSecond, config.LateMessagesPerMille = 5, 0
 	regional := runOrFail(t, enableRelays(config))
 	config.VoteDissemination = voterelay.ModeDirect

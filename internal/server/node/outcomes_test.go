@@ -121,6 +121,7 @@ func TestTransfersInFlightAtARevocationBecomeFinal(t *testing.T) {
 		t.Fatalf("expected a transfer in flight at the revocation, actual status %q and error %v", last.Status, err)
 	}
 	update := &governance.Update{PaymentKey: protocol.NewSigner(rotatedSeed).GetPublicKey()}
+	update.AddProofs(c.network.GenesisHash, "member-000", protocol.NewSigner(rotatedSeed))
 	c.requireSignedStatus(client.StatusFinal, "administration", newAction(governance.Action{Type: governance.ActionUpdate, Update: update}))
 	for _, request := range acknowledged {
 		actual, err := c.nodes[0].GetTransfer(ctx, "member-000", request.ID, client.Options{Wait: true})
