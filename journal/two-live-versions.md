@@ -1,0 +1,48 @@
+# Running only two protocol versions
+
+A build votes, produces and accepts operations on the newest protocol version and the one before. It replays all others, and opens
+a ledger that is still on one of them read-only.
+
+## Problem
+
+Release 0.3.0 ran versions 1, 2 and 3 beside nodes of two older releases. Version 4 would have needed each payment rule a fourth time.
+
+- Seven known issues existed only on a live ledger of version 1 or 2, among them a wrong payment and two ways to stop the ledger. The versions
+  are frozen, so none could be fixed.
+- The default test fixture was version 1, and so was the simulator's default. Most tests of votes, of the outbox and of the node checked rules that no
+  new ledger runs.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep every version live | Keeps those issues, two vote protocols, 42 Spin cases and two sets of tests. |
+| Run only the newest, with a coordinated halt | In a trial with nine processes, finality resumed 2.6 s after the new program started. But 0.3.0 cannot vote for a version that it lacks, so this needs a bridge release and an outage. Version 4 changes no vote rule, so a rolling upgrade costs little. |
+| Run two, and refuse to open an older ledger | An archived ledger would need an old program for each receipt. A wiped node starts at genesis, so it could never join a ledger that was founded on version 1. |
+| **Run two, and open an older ledger read-only** | Deletes about 1,400 source lines and 21 Spin cases. The old rules of execution, encodings and disk migrations stay. |
+
+The deletion is only 1.3% of the source. The larger gain is that the tests now run what users run.
+
+## Read-only is a state of the epoch
+
+The first design chose the mode when the node opened its directory. A review found that a wiped node would then stay read-only forever. So
+the node runs every component as usual, and four places ask `Configuration.IsReadOnly`: voting, production, the status, and the outbox's sends.
+The outbox must be silent because a marker of version 1 cancels no attempt, and the code that waited for such markers is gone.
+
+Only 0.3.0 can take such a ledger to version 3, so it must still open the directory. Leaving the directory unmigrated is impossible: this build cannot
+read the member history of format 1. The node therefore migrates to format 3, as 0.3.0 would. Once it verifies a later epoch, it reopens its stores and
+migrates the rest. `TestOldLedgerIsReadOnlyUntilThePreviousReleaseActivatesVersion3` goes there and back with real processes.
+
+## What moving the tests found
+
+- **A vote log grew in a stall.** After an hour without a quorum it had 2,289 records instead of 39, and a signer sent 11 messages per second against a limit
+  of 10. Signers voted for each nominator although no quorum could hear one. The test had only run on version 1. Counting those messages
+  separately was the first, wrong, idea. A nominator now waits until a quorum is live, and the test passes with its old limits.
+- **Two metrics had been zero since version 2,** and three benchmarks divided by one of them. They now divide by the finalizations.
+- **The genesis version is part of a simulator seed,** because the producer schedule follows from the genesis hash. With version 4, two attacks no longer showed
+  their expected tactics, and one run showed the known issue `byzantine-region-voids-reports`: 99 refusals and a p99.9 of 15.95 s. The other 11 seeds
+  stayed below 11.4 s, and the 12 on version 3 below 10.5 s. Those tests keep their version 3 genesis, and so their scenarios. The issue is **not fixed**. To reproduce it:
+  `lindqvist-lab simulate --scenario byzantine --network harsh --nodes 20 --duration 30s --behaviors false-region-large --seeds 1 --protocol-version 4`.
+- **Relays save less than the test claimed.** With 45 signers they saved 29% of the messages, not half, since a region has five relays and not three. The test now has
+  75 signers, of which a third are relays as before. The default uses relays from 60 signers on.
+- The tests of execution and storage ran on the latest version and on one old version, so version 3 would have lost its coverage. They now run on each.
