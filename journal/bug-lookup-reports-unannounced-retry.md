@@ -20,3 +20,5 @@ the look-up of a pending retry or of a retry under another ID, and a look-up who
 report the rejection, and after such a silence it marks its own node as failed for later calls. Holding back an event would delay the events of all later transfers.
 
 **Tests.** `TestWaitingLookupOfAFinalRetryIsAnnounced`, `TestUnreachableNodeDelaysOnlyTheLookupOfARecentFinalRetryUntilItsTimeout`.
+
+**Ended** by [one outcome per ID](one-outcome-per-id.md) in protocol version 4, which replaces the code and the tests above. `TestRetryChangesNoReportOfTheUnpaidID` replaces the reproducer.

@@ -16,3 +16,5 @@ a 503 that never ends. `TestBackfilledRejectionsBeforeTheIDIndexAreListed` faile
 disk format 3 is frozen. The record of unknown outcomes is no substitute: it has no position, and makes the outbox refuse the ID. A node that starts from a snapshot would need the backfill to supply those positions.
 
 **Open.** The expected-failure test is `superseded-rejection-returns-after-pruning.py`.
+
+**Ended** by [one outcome per ID](one-outcome-per-id.md) in protocol version 4, which replaces the code and the tests above. `TestRetryChangesNoReportOfTheUnpaidID` replaces the reproducer.

@@ -21,3 +21,5 @@ outcome gets 503 whenever finality lags by over 5 s.
 
 **Tests.** `TestNoNodeOfAMemberReportsAnOutcomeThatAnAcknowledgedAttemptFollows`, `TestAnnouncementEndsWithItsAttempt`, `TestNodeThatWasCutOffLearnsOfAPendingRetry`, `TestRetryIsAcknowledgedOnlyOnceACutOffNodeCannotReportTheEarlierOutcome`,
 `TestUnreachableNodeBlocksNoReportAndDelaysNoFirstAttempt`, `TestNodeInContactReportsAnUnpaidOutcomeAtAnyCurrentCheckpoint`, `TestOtherNodeOfTheMemberWaitsForAnAcknowledgedRetry`.
+
+**Ended** by [one outcome per ID](one-outcome-per-id.md) in protocol version 4, which replaces the code and the tests above. `TestRetryChangesNoReportOfTheUnpaidID` replaces the reproducer.

@@ -98,9 +98,10 @@ func (w *StatementWriter) WriteEntry(entry *StatementEntry) error {
 // buildDetails copies only what the schema permits, so that no other member's memo can invalidate the statement.
 func (e *StatementEntry) buildDetails() *Element {
 	var source *Element
+	var uetr string
 	if payment := decodeTransfer(e.Memo); payment != nil {
 		rule := getTransactionRule()
-		source = rule.copyValidContent(payment.Transaction)
+		source, uetr = rule.copyValidContent(payment.Transaction), strings.ToLower(payment.Transaction.GetValue("PmtId/UETR"))
 	} else if memo := decodeFormat1Memo(e.Memo); memo != nil {
 		source = memo.buildTransaction()
 	} else {
@@ -111,7 +112,6 @@ func (e *StatementEntry) buildDetails() *Element {
 	if e.IsMemoUnreadable {
 		note = "This node cannot read the memo, so the identifiers and parties are missing."
 	}
-	uetr := strings.ToLower(source.GetValue("PmtId/UETR"))
 	if !IsUETROf(uetr, transferID) {
 		uetr = transferID
 	}

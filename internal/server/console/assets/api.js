@@ -56,6 +56,7 @@
  * @property {string} [time]
  * @property {string} [reason]
  * @property {string} [reason_detail]
+ * @property {string} [retry_id]
  * @property {Payment} [payment]
  * @property {boolean} [is_memo_unreadable]
  * @property {string} [decision_deadline]

@@ -84,7 +84,7 @@ type category struct {
 
 // classifyEntry returns the category of an entry of member, and its other party.
 func classifyEntry(member protocol.MemberIndex, entry ledger.Entry) (category, protocol.MemberIndex) {
-	operation, status := entry.Operation, StatusRejected
+	operation, status := entry.Operation.GetAttempt(), StatusRejected
 	switch entry.Outcome {
 	case protocol.OutcomeApplied:
 		status = StatusApplied
