@@ -95,5 +95,10 @@ func (s *Signer) signLinked(kind protocol.OperationKind, fields operationbuilder
 	if err != nil || (basis.Operation.GetKey() != key && original.GetKey() != key) {
 		return SignedBatch{}, fmt.Errorf("the proof is for %s %s, expected %s/%s", basis.Operation.Kind, basis.Operation.ID, fields.OriginalDebtor, fields.OriginalID)
 	}
-	return s.completeAndSign(operationbuilder.BuildLinked(s.epoch, kind, s.member, fields, &basis))
+	operation, err := operationbuilder.BuildLinked(s.epoch, kind, s.member, fields, &basis)
+	if kind == protocol.KindReturn && proof.CheckedSlot > 0 {
+		operation.SetReturnedTotal(proof.ReturnedMinorUnits)
+		operation.SetFingerprint(protocol.Fingerprint{Digest: protocol.GetReturnDigest(original.Position), CheckedSlot: protocol.Slot(proof.CheckedSlot), AllowsEqual: true})
+	}
+	return s.completeAndSign(operation, err)
 }

@@ -91,5 +91,7 @@ type ReservationPage struct {
 // OriginalProof is what a Signer needs about the operation that it accepts, refuses, returns or recalls.
 // The ledger accepts it for the maximum lifetime.
 type OriginalProof struct {
-	Encoded []byte `json:"proof" doc:"The binary encoding of the entry and its inclusion path, in base64."`
+	Encoded            []byte `json:"proof" doc:"The binary encoding of the entry and its inclusion path, in base64."`
+	ReturnedMinorUnits uint64 `json:"returned_minor_units,omitzero,string" doc:"The sum of the transfer's returns up to checked_slot."`
+	CheckedSlot        uint64 `json:"checked_slot,omitzero" doc:"Set by the creditor's node if the ledger has evicted that sum. A return must then state both."`
 }

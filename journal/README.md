@@ -58,6 +58,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Keyed state and optional fields in protocol version 2](keyed-state.md)
 - [What a checkpoint commits to](state-commitment.md)
 - [Acceptance, returns and recalls](acceptance-and-returns.md)
+- [Fingerprints: equal payments under other IDs](fingerprints.md)
+- [Returns after the eviction of their total](evicted-returned-totals.md)
 - [What an acceptance costs its node](acceptance-cost.md)
 - [Quotas of entries and memory](ledger-quotas.md)
 - [Memo envelope](memo-envelope.md)

@@ -1,4 +1,4 @@
-# Bug: lagging-node-pays-resent-return (open)
+# Bug: lagging-node-pays-resent-return
 
 **Found by** an independent tester (a model), testing a record of clients' requests. **Promises:** G21, G23. Money moved.
 
@@ -8,4 +8,6 @@
 
 **Attempt, undone.** A wait for a later checkpoint closed this case, but made `resent-return-pays-twice` six times as frequent. [lagging-node-pays-file-twice](bug-lagging-node-pays-file-twice.md) has the figures.
 
-**Test.** `TestKnownIssuesStillShow/lagging-node-pays-resent-return`.
+**Fix.** In protocol version 4, execution rejects the second return by its [fingerprint](fingerprints.md).
+
+**Test.** `TestLaggingNodePaysNoFinalReturnOrRowAgain`.

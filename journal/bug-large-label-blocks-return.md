@@ -12,5 +12,9 @@
 
 **Tests.** `TestBatchWithALabelThatNoReturnCouldHoldIsRefused`, `TestProducerOmitsATransferThatNoReturnCouldHold`. The reproducer gets 422.
 
-**Protocol version 3** rejects such an operation with `FF01` (`TestVersion3RejectsALabelThatNoReturnCouldHold`). One that an earlier version applied still cannot be returned, which the script `large-label-blocks-return.py` shows.
-No node can change that: execution hashes the whole original from the return's extension, and every released decoder rejects an extension of that size.
+**Protocol version 3** rejects such an operation with `FF01` (`TestVersion3RejectsALabelThatNoReturnCouldHold`). One that an earlier version applied still could not be returned:
+execution hashes the whole original from the return's extension, and every released decoder rejects an extension of that size.
+
+**Protocol version 4** allows 32 KiB of extensions, but only in a return, a recall and a recall's refusal. A transfer keeps 12 KiB, so the problem cannot recur. With the larger decoder alone,
+a node on version 3 accepted such a return and kept it pending, so it now responds with 503 there. The tests are `TestTransferWithTheLargestLabelOfVersion2CanBeRecalledAndReturned`
+and `TestNodeReturnsATransferWithTheLargestLabelOfVersion2`.

@@ -12,9 +12,11 @@ Suspected by an independent tester (a model), checking the record of clients' re
 records and the tentative chain, so concurrent requests and older commands are covered. That refusal is retryable, since the first return can still fail.
 Both refusals warn that adding a `RtrId` pays again.
 
-**Open.** A node cannot see a return that only another node of its member holds. The reproducer is `resent-return-pays-twice`. An ID that follows from the original alone
+**Not enough.** A node cannot see a return that only another node of its member holds. An ID that follows from the original alone
 would close that, but a node or command of 0.2.0 would then pay the unchanged message again under its own ID.
+
+**Protocol version 4** replaces both checks by [fingerprints](fingerprints.md), which also cover an added `RtrId`.
 
 **Cost.** A message with two returns of one original can have the one without a `RtrId` refused.
 
-**Tests.** `TestReturnWithoutAReturnIDIsNotPaidAgainUnderANewMessageID`, `TestReturnWithoutAReturnIDWaitsForAnotherOneInTransit`, `TestReturnWithoutAReturnIDIsRefusedAfterAReturnOfAnotherNode`.
+**Tests.** `TestReturnWithoutAReturnIDIsNotPaidAgainUnderANewMessageID`, `TestConcurrentResendsOfAReturnWithoutAReturnIDPayOnce`, `TestReturnThatAStoppedNodeHoldsIsRejectedAfterItsResend`, `TestReturnWithoutAReturnIDIsRefusedAfterAReturnOfAnotherNode`.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
@@ -123,6 +124,17 @@ func (s *server) sumReturns(transfer *protocol.Operation, position uint64) (uint
 	}
 	total, err := s.newDuplicateCheck().SumReturns(transfer.Creditor, position)
 	return total, convertCheckError(err)
+}
+
+// addEvictedTotal gives the proof of basis what a client needs to sign a return whose earlier total the ledger has evicted.
+func (s *server) addEvictedTotal(proof *client.OriginalProof, basis ledger.Entry) (err error) {
+	original, originalErr := basis.Operation.GetOriginal(basis.Position)
+	head := s.Store.GetHead() // If the sum includes a later return, the ledger rejects the one that states it.
+	if originalErr == nil && original.Creditor == s.Self && head.Configuration.IsVersion4() && !head.Records.HasReturnedAmount(s.Self, original.Position) {
+		proof.CheckedSlot = uint64(head.Checkpoint.Slot)
+		proof.ReturnedMinorUnits, err = s.newDuplicateCheck().SumReturns(s.Self, original.Position)
+	}
+	return convertCheckError(err)
 }
 
 func (s *server) newEqualPaymentsRoute() route {

@@ -238,5 +238,9 @@ func (s *server) getOriginalProof(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, &client.OriginalProof{Encoded: proof.AppendTo(nil)})
+	response := client.OriginalProof{Encoded: proof.AppendTo(nil)}
+	if err := s.addEvictedTotal(&response, entry); err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, &response)
 }

@@ -91,10 +91,8 @@ func (x Index) listReturnKeys(entry ledger.Entry, isoMemo []byte) []string {
 
 // lacksReturnID reports whether the stored return operation, with the memo plaintext, is a pacs.004 without a RtrId.
 func lacksReturnID(operation *protocol.Operation, plaintext []byte) bool {
-	if fingerprint, isPresent := operation.GetFingerprint(); isPresent {
-		return fingerprint.Origin != protocol.Origin{}
-	}
-	return iso20022.LacksReturnID(string(plaintext))
+	fingerprint, _ := operation.GetFingerprint()
+	return fingerprint.Origin != protocol.Origin{} || iso20022.LacksReturnID(string(plaintext))
 }
 
 // encodeContent returns the fixed-size encoding of everything that makes transfer equal to another.

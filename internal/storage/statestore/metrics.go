@@ -22,6 +22,7 @@ func newMetrics(store *Store) *metrics {
 		newGauge("accounts", "Accounts in the final state.", func() int { return store.accounts.GetCount() }),
 		newGauge("account_memory_bytes", "Memory of the account table.", func() int { return store.accounts.GetMemoryBytes() }),
 		newGauge("records", "Records of the keyed state: policies, reservations and returned totals.", func() int { return store.GetHead().Records.CountRecords() }),
+		newGauge("fingerprints", "Fingerprints that the ledger retains, of at most 2 million.", func() int { return int(store.GetHead().Records.CountFingerprints()) }),
 		newGauge("id_runs", "Run files of the ID index.", func() int { return store.ids.GetStatistics().RunCount }),
 		newGauge("id_filter_bytes", "Memory of the ID index's Bloom filters.", func() int { return store.ids.GetStatistics().FilterSizeBytes }),
 		newGauge("member_gap_entries", "Ledger entries among which the member's own are not held.", func() int { return int(store.GetCoverage().CountGapEntries()) }),

@@ -1,0 +1,56 @@
+package ledger_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+// This test of the API is here because only the tests of this package can lower maxReturnedTotalCount.
+func TestNodeAndSignerReturnExactlyTheRestOfAnEvictedTotal(t *testing.T) {
+	ledger.SetMaxReturnedTotalCount(t, 1)
+	network, ctx, untilTerminal := apitest.NewLedger(t, 2), t.Context(), client.Options{Wait: true}
+	entries := network.CommitOperations(newTransfer(1, 0, 1, 500), newTransfer(2, 0, 1, 500))
+	network.StartFinalizing()
+	creditor, seed := network.Nodes[1].Client, protocoltest.GetSeed(1, "payment")
+	newReturn := func(index int, amount string) client.ReturnRequest {
+		return client.ReturnRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: entries[index].Operation.ID.String(), Amount: amount, Reason: "FOCR"}
+	}
+	submitToNode := func(request client.ReturnRequest) string {
+		operation, err := creditor.ReturnTransfer(ctx, request, untilTerminal)
+		require.NoError(t, err)
+		return string(operation.Status) + " " + operation.Reason
+	}
+	submitSigned := func(request client.ReturnRequest) string {
+		description, err := creditor.GetNetwork(ctx)
+		require.NoError(t, err)
+		signer, err := client.NewSigner(description, "member-001", ed25519.NewKeyFromSeed(seed[:]))
+		require.NoError(t, err)
+		proof, err := creditor.GetOriginalProof(ctx, request.OriginalDebtor, request.OriginalID)
+		require.NoError(t, err)
+		batch, err := signer.SignReturn(request, proof)
+		require.NoError(t, err)
+		results, err := creditor.SubmitBatch(ctx, batch, untilTerminal)
+		require.NoError(t, err)
+		return string(results[0].Status) + " " + results[0].Reason
+	}
+	require.Equal(t, "final FOCR", submitToNode(newReturn(0, "1")))
+	require.Equal(t, "final FOCR", submitToNode(newReturn(1, "1")))
+	require.Equal(t, "rejected AM09", submitToNode(newReturn(0, "4.01")))
+	require.Equal(t, "final FOCR", submitToNode(newReturn(0, "2")))
+	require.Equal(t, "rejected AM09", submitSigned(newReturn(0, "2.01")))
+	require.Equal(t, "final FOCR", submitSigned(newReturn(0, "2")))
+	require.Equal(t, "rejected AM09", submitToNode(newReturn(0, "0.01")))
+	for _, node := range network.Nodes {
+		original, err := node.Client.GetTransfer(ctx, "member-000", entries[0].Operation.ID.String(), client.Options{})
+		require.NoError(t, err)
+		require.Equal(t, "5.00", original.ReturnedAmount)
+	}
+}
