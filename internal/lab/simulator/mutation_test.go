@@ -16,6 +16,8 @@ import (
 func TestMutationsOfProductionCodeAreCaught(t *testing.T) {
 	testtier.RequireFull(t)
 	const anyRun, epochRun = "TestWipedSignerDoesNotCompleteAQuorum", "TestVotesOfTheNextEpochAreDeferred"
+	// Later slots replace a position whose votes are lost, so no simulation stops.
+	const filterTest = "TestCertificateThatTheMachineLacksDropsNoVote"
 	for name, mutation := range map[string]struct{ path, original, replacement, test, expected string }{
 		"vote before its fsync": {"sequencer.go", "released.writes = append(released.writes, write)",
 			"released.writes, released.envelopes = append(released.writes, write), queue.syncing[count-1].SyncedMessages", anyRun, "before it was synced"},
@@ -29,7 +31,7 @@ func TestMutationsOfProductionCodeAreCaught(t *testing.T) {
 		"storage adds epochs":     {"replica.go", "config.Core.Network = config.Core.Network.Clone()", "", epochRun, "got a next-epoch vote"},
 		"pause is ignored":        {"consensus.go", "now.Sub(c.advancedAt) > PauseThreshold", "false", "TestPausedNodeIsReady", "at the end of a pause"},
 		"filter drops votes that the core needs": {"votefilter/filter.go", "\n\tf.cacheCertificateLocked(certificate)\n",
-			"\n\tf.cacheCertificateLocked(certificate)\nf.isHeld[certificate.Statement] = true\n", "TestGenericAdversaryIsSurvived", "stopped finality"},
+			"\n\tf.cacheCertificateLocked(certificate)\nf.isHeld[certificate.Statement] = true\n", filterTest, "--- FAIL: " + filterTest},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path, directory := filepath.Join("../../replica", mutation.path), t.TempDir()
@@ -43,7 +45,7 @@ func TestMutationsOfProductionCodeAreCaught(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-run", mutation.test, ".").CombinedOutput()
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-run", mutation.test, ".", "../../replica/votefilter").CombinedOutput()
 			t.Logf("%.3000s", output)
 			if err == nil || !bytes.Contains(output, []byte(mutation.expected)) {
 				t.Errorf("%s did not fail with %q", mutation.test, mutation.expected)
