@@ -71,15 +71,15 @@ func (r *Router) addReleasedBatch(batch *protocol.Batch, isOwn bool) {
 		r.AddBatch(batch)
 		return
 	}
-	var sequence []protocol.Operation
+	var rows []protocol.Operation
 	for _, operation := range batch.Operations {
 		if operation.Kind.IsSignableByNode() {
 			r.AddOperation(&operation)
 		} else {
-			sequence = append(sequence, operation)
+			rows = append(rows, operation)
 		}
 	}
-	r.AddSequence(sequence)
+	r.queueOwnBatch(rows, batch.Extensions)
 }
 
 // pruneUnauthorized releases the batches that expired while they had no authority.

@@ -41,7 +41,7 @@ func TestBatchesInFlightAreResentWhenAuthorityReturns(t *testing.T) {
 				h.network.AddEpoch(&next)
 			}
 			// One transfer executes without authority, and the other is not signed yet.
-			h.router.AddSequence([]protocol.Operation{h.newTransfer(routingMember, 0)})
+			h.router.AddRows([]protocol.Operation{h.newTransfer(routingMember, 0)}, &protocol.Sequence{})
 			h.submitTransfers(1, 0)
 			addEpoch(changes[0])
 			h.router.HandleCommit(h.now, []*ledger.Diff{{

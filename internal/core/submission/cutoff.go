@@ -21,6 +21,7 @@ func (r *Router) applyCutoff(head *ledger.Summary) {
 		return
 	}
 	r.cutoffMs = cutoffMs
+	r.queueSharedBatch() // The loop over r.tracked then covers its rows.
 	r.operations = slices.DeleteFunc(r.operations, func(operation *protocol.Operation) bool {
 		if operation.Kind.IsRevocable() {
 			r.newUsage = r.newUsage.subtractLimits(measureOperation(operation))

@@ -79,14 +79,14 @@ func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) 
 	return batch.IsValidIn(configuration)
 }
 
-// CountSequenceCapacity returns how many of the first operations one call of Router.AddSequence can take.
-func CountSequenceCapacity(network *protocol.Network, operations iter.Seq[*protocol.Operation]) int {
-	return countBatchCapacity(operations, getDispatchLimits(getBlockLimits(network)))
+// clampToBatch lowers limits to what one batch can hold.
+func clampToBatch(limits usage) usage {
+	return limits.clampLimits(usage{protocol.MaxBatchSizeBytes, protocol.MaxBatchOperationCount, limits.SignatureCount})
 }
 
 // countBatchCapacity returns how many of the first operations fit limits and one batch. The first always counts.
 func countBatchCapacity(operations iter.Seq[*protocol.Operation], limits usage) (count int) {
-	limits = limits.clampLimits(usage{protocol.MaxBatchSizeBytes, protocol.MaxBatchOperationCount, limits.SignatureCount})
+	limits = clampToBatch(limits)
 	batchUsage := usage{batchOverheadBytes, 0, 1}
 	for operation := range operations {
 		batchUsage = batchUsage.addLimits(measureOperation(operation))

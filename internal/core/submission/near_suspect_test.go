@@ -38,7 +38,7 @@ func TestResendPassesOverNearFaultyProducers(t *testing.T) {
 					for index := range operations {
 						operations[index] = h.newTransfer(routingMember, 2000)
 					}
-					h.router.AddSequence(operations)
+					h.router.AddRows(operations, nil)
 					h.runFor(12 * time.Second)
 					require.Zero(t, len(h.submitTimes), "transfers without a block that can become final")
 				})

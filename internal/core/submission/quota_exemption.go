@@ -96,6 +96,7 @@ func (r *Router) separateExemptWork(now time.Time) {
 	}
 	if !now.Before(r.separationDueAt) { // The new work can be a full outbox.
 		r.separationDueAt = now.Add(r.config.Network.GetSlotDuration())
+		r.queueSharedBatch()
 		r.unsent = deleteHandles(r.unsent, &r.newUsage, separateHandle)
 		r.operations = slices.DeleteFunc(r.operations, func(operation *protocol.Operation) bool {
 			if classifyOperation(operation) == classNotExempt {
@@ -132,7 +133,7 @@ func (r *Router) signExempt(operations []*protocol.Operation) {
 			taken[index] = *operations[index]
 		}
 		operations = operations[len(taken):]
-		if batch := r.signBatch(taken); batch != nil && r.tracked[batch.Digest] == nil {
+		if batch := r.signBatch(taken, nil); batch != nil && r.tracked[batch.Digest] == nil {
 			r.addExemptHandle(r.trackBatch(batch, true))
 		}
 	}

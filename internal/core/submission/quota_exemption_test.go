@@ -34,7 +34,7 @@ func TestEmptyQuotaHoldsBackOnlyPayments(t *testing.T) {
 			h.router.AddOperation(new(h.newExemptOperation(kind)))
 		}
 		h.submitTransfers(transferCount-1, 400)
-		h.router.AddSequence([]protocol.Operation{h.newExemptOperation(protocol.KindRefusal)})
+		h.router.AddRows([]protocol.Operation{h.newExemptOperation(protocol.KindRefusal)}, nil)
 		h.router.AddBatch(signBatch(t, h.network, protocoltest.GetSigner(routingMember, "administration"), h.newExemptOperation(protocol.KindGovernance)))
 		h.runFor(9 * time.Second)
 		require.Equal(t, 4*round, len(h.latencies), "round %d", round)

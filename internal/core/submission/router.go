@@ -75,7 +75,8 @@ type Router struct {
 
 	operations []*protocol.Operation // Not signed yet, oldest first.
 	unsent     []batchHandle         // Signed batches that were never sent, oldest first.
-	newUsage   usage                 // Of operations and unsent.
+	shared     sharedBatch
+	newUsage   usage // Of operations, shared and unsent.
 	// closedSlot is the last slot whose send deadline was used.
 	closedSlot protocol.Slot
 	// timerDelay is a decaying maximum of how long after sendDeadline Advance ran. Without it, a busy
@@ -144,15 +145,6 @@ func (r *Router) AddOperation(operation *protocol.Operation) {
 func (r *Router) addNewUsage(added usage) {
 	r.newUsage = r.newUsage.addLimits(added)
 	r.window.addedCost += added.getCost()
-}
-
-// AddSequence queues operations of the node's member as one batch, so that they execute in their
-// order. Their number is at most that from CountSequenceCapacity. The router owns the slice.
-func (r *Router) AddSequence(operations []protocol.Operation) {
-	batch := r.signBatch(operations)
-	if batch != nil {
-		r.queueBatch(batch, true)
-	}
 }
 
 // AddBatch queues a client-signed batch, unless the router already has it.
@@ -287,7 +279,7 @@ func (r *Router) sendNewBatches(now time.Time) {
 	if !isLarge {
 		limits = r.getRoom()
 	}
-	for len(r.operations) > 0 || len(r.unsent) > 0 {
+	for len(r.operations)+len(r.shared.operations)+len(r.unsent) > 0 {
 		found, isFound := r.findRoute(now, r.newUsage.clampLimits(limits), limits, r.closedSlot+1, nil, false, false)
 		if !isFound {
 			r.lowerDeadline(now.Add(r.config.Network.GetSlotDuration()))
@@ -310,11 +302,12 @@ func (r *Router) sendNewBatches(now time.Time) {
 	}
 }
 
-// takeDispatch removes up to limits from the new work, and at least one item. Client batches take
-// at most half while the node's own operations wait, so that neither starves.
+// takeDispatch removes up to limits from the new work, and at least one item. Signed batches take
+// at most half while single operations wait, so that neither starves.
 func (r *Router) takeDispatch(limits usage) *dispatch {
+	r.queueSharedBatch()
 	taken := &dispatch{}
-	takeClientBatches := func(limits usage) {
+	takeSignedBatches := func(limits usage) {
 		for len(r.unsent) > 0 && taken.hasRoom(r.unsent[0].usage, limits) {
 			handle := r.unsent[0]
 			r.unsent[0], r.unsent, r.newUsage = batchHandle{}, r.unsent[1:], r.newUsage.subtractLimits(handle.usage)
@@ -324,10 +317,10 @@ func (r *Router) takeDispatch(limits usage) *dispatch {
 			}
 		}
 	}
-	takeClientBatches(limits.scaleLimits(1, 2))
+	takeSignedBatches(limits.scaleLimits(1, 2))
 	batchLimits := getBlockLimits(r.config.Network).scaleLimits(1, minBlockBatchCount)
 	for len(r.operations) > 0 && taken.hasRoom(measureOperation(r.operations[0]).addLimits(usage{batchOverheadBytes, 0, 1}), limits) {
-		batch := r.signBatch(r.takeOperations(limits.subtractLimits(taken.usage).clampLimits(batchLimits)))
+		batch := r.signBatch(r.takeOperations(limits.subtractLimits(taken.usage).clampLimits(batchLimits)), nil)
 		if batch == nil || r.tracked[batch.Digest] != nil {
 			continue
 		}
@@ -336,7 +329,7 @@ func (r *Router) takeDispatch(limits usage) *dispatch {
 			taken.addHandle(handle)
 		}
 	}
-	takeClientBatches(limits)
+	takeSignedBatches(limits)
 	return taken
 }
 
@@ -352,13 +345,14 @@ func (r *Router) takeOperations(limits usage) []protocol.Operation {
 }
 
 // signBatch omits the operations that have expired, and returns nil if none remains.
-func (r *Router) signBatch(operations []protocol.Operation) *protocol.Batch {
+func (r *Router) signBatch(operations []protocol.Operation, extensions protocol.Extensions) *protocol.Batch {
 	finalTimeMs := r.config.Network.GetSlotTimeMs(r.final.Slot)
 	operations = slices.DeleteFunc(operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs < finalTimeMs })
 	if len(operations) == 0 {
 		return nil
 	}
-	batch, err := protocol.SignBatch(r.config.Network.GenesisHash, r.signer, r.final, operations)
+	batch, err := protocol.BuildExtendedBatch(r.config.Network.GenesisHash, r.signer.GetPublicKey(), r.final, extensions, operations,
+		func(message []byte) (protocol.Signature, error) { return r.signer.Sign(message), nil })
 	if err != nil {
 		panic(fmt.Errorf("the router received operations that cannot be encoded as one batch: %w", err))
 	}

@@ -74,9 +74,9 @@ func (i *Item) removeOperations(isRemoved func(*protocol.Operation) bool) (hasRe
 	switch {
 	case i.batch != nil:
 		return true
-	case i.sequence != nil:
-		i.sequence = slices.DeleteFunc(i.sequence, func(row protocol.Operation) bool { return isRemoved(&row) })
-		return len(i.sequence) > 0
+	case i.rows != nil:
+		i.rows = slices.DeleteFunc(i.rows, func(row protocol.Operation) bool { return isRemoved(&row) })
+		return len(i.rows) > 0
 	default:
 		return !isRemoved(i.operation)
 	}

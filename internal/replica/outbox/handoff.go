@@ -54,7 +54,7 @@ func (m *Machine) TakeHandoffBatches(isReplaced bool) (batches []*protocol.Batch
 		pending.handoffCount++
 	}
 	for len(unsigned) > 0 {
-		count := max(1, submission.CountSequenceCapacity(m.config.Network, iterateOperations(unsigned)))
+		count := max(1, submission.CountMaxBatchCapacity(m.config.Network, iterateOperations(unsigned)))
 		operations := make([]protocol.Operation, count)
 		for index, pending := range unsigned[:count] {
 			operations[index] = *pending.operation

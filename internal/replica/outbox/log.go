@@ -36,7 +36,8 @@ type Item struct {
 
 	// These fields are only for the router.
 	isHeld   bool                 // An orderedRequest releases operation later.
-	sequence []protocol.Operation // Released rows that must share a batch.
+	rows     []protocol.Operation // Released rows that must share a batch.
+	sequence *protocol.Sequence   // That of rows, or nil.
 }
 
 func (i Item) appendTo(buffer []byte) []byte {

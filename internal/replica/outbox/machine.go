@@ -128,11 +128,11 @@ type Machine struct {
 	blocked          backlog                        // The other records. They say nothing about load.
 	admitted         leakyBucket
 	peak             submission.PeakBucket
-	debits           debitSums
 	announced        announcements
 	markerPacer      markerPacer
 	orderedRequests  []*orderedRequest
-	coveredRowCounts map[string]int          // The records with isCoveredRow, by debit account.
+	sequences        []*sequence             // Those with a pending row.
+	sequenceCount    uint64                  // The number of sequence IDs since the start.
 	listedIn         *protocol.Configuration // The last one in which checkNodeIsListed found the node.
 	forwardedDigests map[protocol.Hash]bool  // Of the current sweep.
 	unproven         []*record               // The records of the current sweep whose markers need a protocol.AttemptProof.
@@ -150,8 +150,8 @@ func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	router := newRouter(config.Settings, final.Checkpoint)
 	m := &Machine{
 		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
-		records: map[protocol.OperationKey]*record{}, debits: debitSums{}, forwardedDigests: map[protocol.Hash]bool{},
-		segmentCounts: map[uint32]int{}, coveredRowCounts: map[string]int{}, openGroup: newWriteGroup(0),
+		records: map[protocol.OperationKey]*record{}, forwardedDigests: map[protocol.Hash]bool{},
+		segmentCounts: map[uint32]int{}, openGroup: newWriteGroup(0),
 	}
 	return m, router, m.restoreRecords(scanLog)
 }

@@ -99,7 +99,7 @@ func (m *Machine) getProvenMarkerExpiryMs() int64 {
 
 // countProvable returns how many of the first attempts get their markers in one batch.
 func (m *Machine) countProvable(attempts []protocol.Operation) int {
-	return max(1, submission.CountSequenceCapacity(m.config.Network, func(yield func(*protocol.Operation) bool) {
+	return max(1, submission.CountMaxBatchCapacity(m.config.Network, func(yield func(*protocol.Operation) bool) {
 		for index, sizeBytes := 0, 0; index < len(attempts); index++ {
 			if sizeBytes += attempts[index].GetMaxSizeBytes(); sizeBytes > maxProvenSizeBytes || !yield(&attempts[index]) {
 				return

@@ -10,6 +10,8 @@ import (
 type metrics struct {
 	operations, blockedOperations, sizeBytes prometheus.Gauge
 	refusedOperations, expiredOperations     prometheus.Counter
+	sequenceBytes                            prometheus.Gauge
+	resentSequenceBatches                    prometheus.Counter
 	syncSeconds                              prometheus.Histogram
 }
 
@@ -19,11 +21,13 @@ func newMetrics(registerer prometheus.Registerer, router *Router) *metrics {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "lindqvist_outbox_" + name, Help: help})
 	}
 	m := &metrics{
-		operations:        factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_operations", Help: "Accepted operations that are not terminal."}),
-		sizeBytes:         factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_bytes", Help: "Size of the accepted operations that are not terminal."}),
-		blockedOperations: factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_blocked_operations", Help: "Accepted operations that wait for an earlier row, for authority or for an expiry marker."}),
-		refusedOperations: newCounter("refused_operations_total", "Operations refused for overload."),
-		expiredOperations: newCounter("expired_operations_total", "Accepted operations that expired."),
+		operations:            factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_operations", Help: "Accepted operations that are not terminal."}),
+		sizeBytes:             factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_bytes", Help: "Size of the accepted operations that are not terminal."}),
+		blockedOperations:     factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_outbox_blocked_operations", Help: "Accepted operations that wait for an earlier row, for authority or for an expiry marker."}),
+		refusedOperations:     newCounter("refused_operations_total", "Operations refused for overload."),
+		expiredOperations:     newCounter("expired_operations_total", "Accepted operations that expired."),
+		resentSequenceBatches: newCounter("resent_sequence_batches_total", "Batches of ordered requests that the ledger dropped before their turn."),
+		sequenceBytes:         factory.NewGauge(prometheus.GaugeOpts{Name: "lindqvist_ledger_sequence_bytes", Help: "Use of the pool for all members' sequences and buffered batches."}),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "lindqvist_outbox_sync_seconds", Help: "Time to write and fsync one group.", Buckets: prometheus.ExponentialBuckets(0.0005, 4, 7),
 		}),

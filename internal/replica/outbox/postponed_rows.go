@@ -3,7 +3,6 @@ package outbox
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -14,7 +13,7 @@ var ErrPostponedRow = errors.New("the payment is postponed")
 // postponedRows keeps the later rows of a request from taking the funds of a postponed row, or from lacking those that it provides.
 type postponedRows struct {
 	// uncovered has the accounts whose balances do not cover the request from its first postponed row on.
-	uncovered accountSet
+	uncovered map[string]bool
 	// causes has, for each of those that a postponed row uses, the error of the first such row.
 	causes map[string]error
 }
@@ -39,19 +38,30 @@ func (m *Machine) postponeRow(s *Submission, cause error) {
 	}
 }
 
-// findUncoveredAccounts returns the accounts whose balances do not cover operations and the pending debits.
-func (m *Machine) findUncoveredAccounts(operations []protocol.Operation) accountSet {
-	sums, uncovered := map[string]amountSum{}, accountSet{}
-	for index := range operations {
-		if operation := &operations[index]; isDebit(operation) {
-			sum := sums[string(operation.DebitAccount)]
-			sum.addAmount(operation.Amount)
-			sums[string(operation.DebitAccount)] = sum
+// findUncoveredAccounts returns the debit accounts of operations whose balances do not cover them and the pending debits.
+func (m *Machine) findUncoveredAccounts(operations []protocol.Operation) map[string]bool {
+	balances, uncovered := map[string]uint64{}, map[string]bool{}
+	subtractDebit := func(operation *protocol.Operation) {
+		balance, isUsed := balances[string(operation.DebitAccount)]
+		if effect, _ := operation.Kind.GetEffects(); !isUsed || effect != protocol.EffectDebit || operation.Member != m.config.Self {
+			return
+		}
+		if operation.Amount > balance {
+			uncovered[string(operation.DebitAccount)] = true
+		} else {
+			balances[string(operation.DebitAccount)] -= operation.Amount
 		}
 	}
-	for account, sum := range sums {
-		balance := m.getBalance(account)
-		uncovered[account] = sum.high > 0 || sum.low > balance || !m.debits.isCovered(account, balance-sum.low, math.MaxUint64)
+	for index := range operations {
+		name := operations[index].DebitAccount
+		if _, isLoaded := balances[string(name)]; !isLoaded {
+			account, _ := m.config.Store.GetAccount(m.config.Self, name)
+			balances[string(name)] = account.Balance
+		}
+		subtractDebit(&operations[index])
+	}
+	for _, pending := range m.records {
+		subtractDebit(pending.operation)
 	}
 	return uncovered
 }
@@ -67,7 +77,7 @@ func (m *Machine) authorizeRow(s *Submission) error {
 		}
 	}
 	err := s.Authorize.authorizeAttempts(s.admittedCount)
-	if !s.isUnordered && errors.Is(err, ErrPostponedRow) {
+	if !s.isUnordered && s.admittedCount+1 < len(s.operations) && errors.Is(err, ErrPostponedRow) {
 		m.postponeRow(s, err)
 	}
 	return err

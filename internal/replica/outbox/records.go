@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -25,9 +24,8 @@ type record struct {
 
 	// holder is the request that has not released the operation to the router yet, or nil.
 	holder *orderedRequest
-
-	// isCoveredRow is set if the operation left without waiting for the earlier rows of its request, since the balance covered them all.
-	isCoveredRow bool
+	// sequence is that in which the operation left, or nil.
+	sequence *sequence
 
 	// markerDeadlineMs is the ledger time after which the marker is requested again, or 0.
 	markerDeadlineMs int64
@@ -69,9 +67,6 @@ func (m *Machine) addRecord(added *record) *record {
 			return existing
 		}
 		m.uncountRecord(existing)
-		if !bytes.Equal(added.operation.DebitAccount, existing.operation.DebitAccount) {
-			m.clearCoveredRow(existing)
-		}
 		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes += added.sizeBytes
 		added, existing.awaitsHistory, existing.isEnding = existing, false, false
@@ -88,9 +83,6 @@ func (m *Machine) addRecord(added *record) *record {
 		m.governanceCounts[key.Member]++
 	case protocol.KindReturn:
 		m.returnCounts[added.operation.Member]++
-	}
-	if key.Member == m.config.Self {
-		m.debits.addDebit(added.operation)
 	}
 	return added
 }
@@ -109,9 +101,6 @@ func (m *Machine) uncountRecord(counted *record) {
 		m.governanceCounts[operation.Member]--
 	case protocol.KindReturn:
 		m.returnCounts[operation.Member]--
-	}
-	if operation.Member == m.config.Self {
-		m.debits.removeDebit(operation)
 	}
 }
 
@@ -163,7 +152,6 @@ func (m *Machine) endRecord(resolved *record, resolution Result) {
 	}
 	delete(m.records, resolved.operation.GetKey())
 	m.uncountRecord(resolved)
-	m.clearCoveredRow(resolved)
 }
 
 // ApplyCommit reports diffs that the store has committed. forwarded are the batches that have passed
@@ -176,6 +164,7 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	}
 	hasRecords := func(member protocol.MemberIndex) bool { return m.memberCounts[member] > 0 }
 	for _, diff := range diffs {
+		m.markDeferredBatches(diff)
 		visitEntries(diff, hasRecords, func(entry ledger.Entry) {
 			if entry.Operation.Kind == protocol.KindExpiryMarker {
 				m.handleMarker(entry.Operation)
@@ -197,11 +186,13 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	}
 	m.adoptForwarded(forwarded)
 	m.pruneAnnouncements()
+	m.advanceSequences()
 	m.releaseRows()
+	m.metrics.sequenceBytes.Set(float64(m.final.Records.CountSequenceBytes()))
 	m.metrics.setBacklog(&m.backlog, &m.blocked)
 	m.tentative = tentativeIndex{} // Releases the committed diffs.
 	if invariant.IsEnabled() && len(m.records) == 0 {
-		totals := [...]int{m.backlog.count, m.backlog.sizeBytes, m.blocked.count, m.blocked.sizeBytes, len(m.debits), len(m.segmentCounts), len(m.coveredRowCounts)}
+		totals := [...]int{m.backlog.count, m.backlog.sizeBytes, m.blocked.count, m.blocked.sizeBytes, len(m.sequences), len(m.segmentCounts)}
 		hasRequest := slices.ContainsFunc(m.orderedRequests, func(request *orderedRequest) bool { return request.group.isDurable() })
 		if totals != [len(totals)]int{} || hasRequest {
 			invariant.ReportViolation("an outbox without records has the totals %v and %d ordered requests", totals, len(m.orderedRequests))

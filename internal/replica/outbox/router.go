@@ -50,10 +50,10 @@ func (r *Router) AddItems(items []Item) {
 		switch {
 		case item.batch != nil:
 			r.AddBatch(item.batch)
-		case !r.hasPaymentKey && (item.sequence != nil || !item.operation.Kind.IsSignableByNode()):
+		case !r.hasPaymentKey && (item.rows != nil || !item.operation.Kind.IsSignableByNode()):
 			// A restored operation waits for its earlier copy or for its expiry.
-		case item.sequence != nil:
-			r.AddSequence(item.sequence)
+		case item.rows != nil:
+			r.AddRows(item.rows, item.sequence)
 		default:
 			r.AddOperation(item.operation)
 		}

@@ -1,25 +1,39 @@
 package outbox
 
 import (
+	"errors"
+	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// orderedRequest is the rows of a request that depend on each other. The ledger orders only the
-// operations of one batch, so they leave one batch at a time, each once the previous one is terminal.
-// Nothing about it is logged: after a restart, the whole log is one request. See journal/row-order.md.
+// ErrUnknownPrecedingID refuses the rows of a request whose SubmitOptions.After is neither pending nor final at this node.
+var ErrUnknownPrecedingID = errors.New("the operation that the request must follow is neither pending nor final at this node")
+
+// orderedRequest holds the rows of a request until they can leave in a way that preserves their order. Nothing about
+// it is logged: after a restart, the whole log is one request. See journal/sequences.md.
 type orderedRequest struct {
-	rows  []*record   // In their stated order.
-	group *writeGroup // No row may leave before it is durable. Nil after a restart.
-	// hasForeignRow is set if another request held one of rows when it was added.
-	hasForeignRow bool
-	// plannedAt is the commit at which rows were last released. Only a later one can release more.
-	plannedAt *ledger.Summary
+	// rows are in their stated order. One with another record.holder was admitted earlier, and the later rows follow it.
+	rows     []*record
+	group    *writeGroup // No row may leave before it is durable. Nil after a restart.
+	sequence *sequence   // That of the last row that has left rows, or nil.
+}
+
+// addRow appends row, the record of a submitted attempt or nil, unless it repeats a row that r holds.
+func (r *orderedRequest) addRow(attempt, row *record) {
+	if row == attempt || (row != nil && row.holder != r) {
+		r.rows = append(r.rows, row)
+	}
+}
+
+// trimRows removes the last rows that r does not hold, because no row follows them.
+func (r *orderedRequest) trimRows() {
+	for len(r.rows) > 0 && r.rows[len(r.rows)-1].holder != r {
+		r.rows = r.rows[:len(r.rows)-1]
+	}
 }
 
 func iterateOperations(records []*record) iter.Seq[*protocol.Operation] {
@@ -32,162 +46,101 @@ func iterateOperations(records []*record) iter.Seq[*protocol.Operation] {
 	}
 }
 
-func (m *Machine) getBalance(account string) uint64 {
-	stored, _ := m.config.Store.GetAccount(m.config.Self, []byte(account))
-	return stored.Balance
-}
-
-// releaseRows gives the router the held rows that may leave now.
-func (m *Machine) releaseRows() {
-	for _, request := range m.orderedRequests {
-		if request.plannedAt != m.final && request.group.isDurable() {
-			request.plannedAt = m.final
-			m.effects.Items = m.appendReleasedRows(m.effects.Items, request)
-		}
-	}
-	m.orderedRequests = slices.DeleteFunc(m.orderedRequests, func(request *orderedRequest) bool { return len(request.rows) == 0 })
-}
-
-func (m *Machine) appendReleasedRows(items []Item, request *orderedRequest) []Item {
-	releaseRow := func(row *record) *protocol.Operation {
-		row.holder = nil
-		m.assignBacklog(row)
-		return row.operation
-	}
-	request.rows = slices.DeleteFunc(request.rows, func(row *record) bool {
-		// The node does not send such a row, so the later rows do not wait for it.
-		isSkipped := !row.isResolved && row.awaitsHistory
-		if isSkipped && row.holder == request {
-			releaseRow(row)
-		}
-		return row.isResolved || isSkipped
-	})
-	contended, covered := findContendedAccounts(request.rows, m.debits, m.getBalance)
-	// The member may have spent an outdated balance elsewhere.
-	if len(covered) > 0 && !m.isCurrent(m.config.Self) {
-		maps.Copy(contended, covered)
-	}
-	m.addReservingAccounts(contended, request.rows)
-	// Other members and nodes can change a balance before the rows execute. One batch keeps their order even then, without a delay.
-	if len(contended) > 0 && len(covered) > 0 && submission.CountSequenceCapacity(m.config.Network, iterateOperations(request.rows)) == len(request.rows) {
-		maps.Copy(contended, covered)
-	}
-	// Those rows may take the funds on which the covered rows of another request rely.
-	for _, row := range request.rows {
-		if row.holder == request && m.overtakesCoveredRows(row.operation) {
-			return items
-		}
-	}
-	items = slices.Grow(items, len(request.rows))
-	var dependent, releasable []*record
-	isBlocked, heldCount := false, 0
-	for _, row := range request.rows {
-		isHeld := row.holder == request
-		// The cancellation of a held row has its own write.
-		isReady := isHeld && row.group.isDurable()
-		isDependent := contended.isUsedBy(row.operation)
-		switch {
-		case !isDependent && !isHeld:
-			continue
-		case !isDependent && isReady:
-			items = append(items, Item{operation: releaseRow(row)})
-			if covered[string(row.operation.DebitAccount)] {
-				m.markCoveredRow(row)
-			}
-			continue
-		case !isReady:
-			isBlocked = true
-		case !isBlocked:
-			releasable = append(releasable, row)
-		}
-		dependent = append(dependent, row)
-		if isHeld {
-			heldCount++
-		}
-	}
-	sequence := make([]protocol.Operation, submission.CountSequenceCapacity(m.config.Network, iterateOperations(releasable)))
-	for index := range sequence {
-		sequence[index] = *releaseRow(releasable[index])
-	}
-	if len(sequence) > 0 {
-		items = append(items, Item{sequence: sequence})
-	}
-	request.rows = dependent
-	if len(sequence) == heldCount {
-		request.rows = nil
-	}
-	return items
-}
-
-// markCoveredRow notes that row has left without regard to the other rows of its request.
-func (m *Machine) markCoveredRow(row *record) {
-	if !row.isCoveredRow && isDebit(row.operation) {
-		row.isCoveredRow = true
-		m.coveredRowCounts[string(row.operation.DebitAccount)]++
-	}
-}
-
-func (m *Machine) clearCoveredRow(row *record) {
-	if !row.isCoveredRow {
+// FollowOperation makes the rows of s execute after the member's operation with id. It must precede AdmitRows.
+func (m *Machine) FollowOperation(s *Submission, id protocol.OperationID) {
+	key := protocol.OperationKey{Member: m.config.Self, ID: id}
+	if pending := m.records[key]; pending != nil {
+		s.request = &orderedRequest{rows: []*record{pending}}
 		return
 	}
-	account := string(row.operation.DebitAccount)
-	row.isCoveredRow = false
-	if m.coveredRowCounts[account]--; m.coveredRowCounts[account] == 0 {
-		delete(m.coveredRowCounts, account)
-	}
-}
-
-// overtakesCoveredRows reports whether operation, which is among m.debits, could take the funds of a covered row in transit.
-func (m *Machine) overtakesCoveredRows(operation *protocol.Operation) bool {
-	if m.coveredRowCounts[string(operation.DebitAccount)] == 0 || !isDebit(operation) {
-		return false
-	}
-	account := string(operation.DebitAccount)
-	balance := m.getBalance(account)
-	return operation.Amount <= balance && !m.debits.isCovered(account, balance, balance)
-}
-
-// holdRecord makes added, which has no request, wait until overtakesCoveredRows is false.
-func (m *Machine) holdRecord(added *record) {
-	added.holder = &orderedRequest{rows: []*record{added}, group: added.group}
-	m.orderedRequests = append(m.orderedRequests, added.holder)
-	m.assignBacklog(added)
-}
-
-// addReservingAccounts adds the debit accounts of the rows that may compete for the last open reservations.
-func (m *Machine) addReservingAccounts(contended accountSet, rows []*record) {
-	if len(rows) < 2 {
-		return
-	}
-	// The final records may lack the reservations of every pending operation.
-	self, pendingCount := m.config.Self, int64(m.memberCounts[m.config.Self])
-	isPoolContended := pendingCount > m.final.CountFreePoolReservations(self)
-	isContended := map[protocol.MemberIndex]bool{}
-	for row := range iterateOperations(rows) {
-		if row.Kind != protocol.KindTransfer {
-			continue
-		}
-		isPairContended, isKnown := isContended[row.Creditor]
-		if !isKnown {
-			isPairContended = pendingCount > m.final.Records.CountFreePairReservations(self, row.Creditor)
-			isContended[row.Creditor] = isPairContended
-		}
-		if (isPoolContended || isPairContended) && m.final.Records.GetPolicy(row.Creditor, row.CreditAccount).Incoming == protocol.IncomingRequireAcceptance {
-			contended[string(row.DebitAccount)] = true
-		}
-	}
-}
-
-// addRow appends row, the record of a submitted attempt or nil, unless it repeats a row that r holds.
-func (r *orderedRequest) addRow(attempt, row *record) {
-	if row == attempt || (row != nil && row.holder != r) {
-		r.rows, r.hasForeignRow = append(r.rows, row), r.hasForeignRow || (row.holder != nil && row.holder != r)
+	if entries, err := m.readEntries(key); err == nil && s.refusal == nil && entries.Entry.Operation == nil && entries.Marker.Operation == nil {
+		s.refusal = fmt.Errorf("after %s: %w", id, ErrUnknownPrecedingID)
 	}
 }
 
 // startRequest releases the first rows of request if they are durable. Otherwise CompleteWrite does.
 func (m *Machine) startRequest(request *orderedRequest) {
-	m.orderedRequests = append(m.orderedRequests, request)
-	m.releaseRows()
+	request.trimRows()
+	if m.releaseRequest(request); len(request.rows) > 0 {
+		m.orderedRequests = append(m.orderedRequests, request)
+	}
 }
+
+// releaseRows gives the router the held rows that may leave now.
+func (m *Machine) releaseRows() {
+	m.orderedRequests = slices.DeleteFunc(m.orderedRequests, func(request *orderedRequest) bool {
+		m.releaseRequest(request)
+		return len(request.rows) == 0
+	})
+}
+
+// releaseRequest stops at a pending row that the later rows cannot follow through a sequence. That row was admitted
+// before them, so no two requests wait for each other.
+func (m *Machine) releaseRequest(request *orderedRequest) {
+	for len(request.rows) > 0 && request.group.isDurable() {
+		switch first := request.rows[0]; {
+		case !m.isSendable(first):
+			if first.holder == request {
+				m.clearHolder(first)
+			}
+			request.rows = request.rows[1:]
+		case first.holder == request:
+			m.releaseBatch(request)
+		case first.sequence != nil && (first.sequence == request.sequence || request.sequence.isFinished()):
+			request.sequence, request.rows = first.sequence, request.rows[1:]
+		default:
+			return
+		}
+	}
+}
+
+// releaseBatch sends the first rows of request. They stay in request.rows, for the later rows to follow. Before protocol
+// version 4 they have no sequence, so those wait for their outcome.
+func (m *Machine) releaseBatch(request *orderedRequest) {
+	hasSequences := m.final.Configuration.IsVersion4()
+	countCapacity := submission.CountMaxBatchCapacity
+	if hasSequences {
+		countCapacity = submission.CountSequenceBatchCapacity
+	}
+	rows := request.rows[:countCapacity(m.config.Network, func(yield func(*protocol.Operation) bool) {
+		for _, row := range request.rows {
+			if row.holder != request || !yield(row.operation) {
+				return
+			}
+		}
+	})]
+	for _, row := range rows {
+		m.clearHolder(row)
+	}
+	if request.sequence.isFinished() {
+		if !hasSequences || len(rows) == len(request.rows) {
+			m.sendRows(rows, nil)
+			request.trimRows()
+			return
+		}
+		request.sequence = m.startSequence(rows[0])
+	}
+	m.appendBatch(request.sequence, slices.Clone(rows))
+}
+
+func (m *Machine) clearHolder(row *record) {
+	if row.holder = nil; !row.isResolved {
+		m.assignBacklog(row)
+	}
+}
+
+// sendRows makes the router sign those of rows that the node still sends as one batch. sequence may be nil.
+func (m *Machine) sendRows(rows []*record, sequence *protocol.Sequence) {
+	operations := make([]protocol.Operation, 0, len(rows))
+	for _, row := range rows {
+		if m.isSendable(row) {
+			operations = append(operations, *row.operation)
+		}
+	}
+	if len(operations) > 0 {
+		m.effects.Items = append(m.effects.Items, Item{rows: operations, sequence: sequence})
+	}
+}
+
+// isSendable reports whether row can still execute before its expiry. The later rows do not wait for any other.
+func (m *Machine) isSendable(row *record) bool { return !row.isResolved && !m.isPassed(row.operation) }

@@ -33,6 +33,8 @@ type SubmitOptions struct {
 	Authorize   Authorizer
 	// LimitDefaultExpiry, unless nil, returns the expiry of an operation that states none, or its Err. It is called outside the machine.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
+	// After, unless zero, is the ID of an operation of the member that executes before those of the submission.
+	After protocol.OperationID
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
 	EndAdmission func()
 }
@@ -196,9 +198,6 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		m.chargeAdmission(1, attempt.sizeBytes)
 	}
 	added := m.addRecord(attempt)
-	if added == attempt && added.holder == nil && m.overtakesCoveredRows(operation) {
-		m.holdRecord(added)
-	}
 	m.appendItem(Item{operation: operation, knownCutoffMs: attempt.knownCutoffMs, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation.GetAttempt()}, record: added, submitted: operation}
 }

@@ -51,24 +51,22 @@ func (t *tentativeIndex) findEntry(key protocol.OperationKey) (ledger.Entry, boo
 // visitEntries calls visit for the entries of the selected members. It does not read the operations
 // of other members, and reads their outcomes only if some operation of diff has no position.
 func visitEntries(diff *ledger.Diff, isSelected func(protocol.MemberIndex) bool, visit func(ledger.Entry)) {
-	position, outcomes := diff.FirstPosition+uint64(len(diff.Timeouts)), diff.Outcomes
-	hasAllPositions := diff.Checkpoint.LedgerSize-position == uint64(len(outcomes))
-	for _, block := range diff.Blocks {
-		for _, batch := range block.Batches {
-			batchOutcomes, isVisited := outcomes[:len(batch.Operations)], isSelected(batch.Member)
-			if outcomes = outcomes[len(batchOutcomes):]; hasAllPositions && !isVisited {
-				position += uint64(len(batchOutcomes))
+	position := diff.FirstPosition + uint64(len(diff.Timeouts))
+	hasAllPositions := len(diff.Resumed) == 0 && diff.Checkpoint.LedgerSize-position == uint64(len(diff.Outcomes))
+	for batch, outcomes := range diff.IterateBatches() {
+		isVisited := isSelected(batch.Member)
+		if hasAllPositions && !isVisited {
+			position += uint64(len(outcomes))
+			continue
+		}
+		for index, outcome := range outcomes {
+			if !outcome.HasPosition() {
 				continue
 			}
-			for index, outcome := range batchOutcomes {
-				if !outcome.HasPosition() {
-					continue
-				}
-				if isVisited {
-					visit(ledger.Entry{Position: position, Slot: diff.Checkpoint.Slot, Operation: &batch.Operations[index], Outcome: outcome})
-				}
-				position++
+			if isVisited {
+				visit(ledger.Entry{Position: position, Slot: diff.Checkpoint.Slot, Operation: &batch.Operations[index], Outcome: outcome})
 			}
+			position++
 		}
 	}
 }

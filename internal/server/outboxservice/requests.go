@@ -35,6 +35,8 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 	s.runStep(func() { submission = s.machine.BeginSubmission(operations, options.Refusal) })
 	if !isOrdered {
 		submission.IgnoreRowOrder()
+	} else if options.After != (protocol.OperationID{}) {
+		s.runStep(func() { s.machine.FollowOperation(submission, options.After) })
 	}
 	var synced outbox.Signal
 	submission.Authorize, submission.LimitDefaultExpiry = options.Authorize, options.LimitDefaultExpiry

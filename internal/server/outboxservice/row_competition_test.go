@@ -22,30 +22,6 @@ func (c *cluster) commitInReverse(blockCount int) {
 	}
 }
 
-func TestLaterDebitDoesNotOvertakeCoveredRows(t *testing.T) {
-	for _, laterRowCount := range []int{1, 2} {
-		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-			own.balances = map[string]uint64{"usd": 30}
-			own.submitOperations(own.newRow(1, "usd", "", 10), own.newRow(2, "usd", "", 10), own.newRow(3, "usd", "", 10))
-			c.commitBlock(nil)
-			later := []protocol.Operation{own.newRow(4, "usd", "", 10), own.newRow(5, "usd", "", 10)}[:laterRowCount]
-			own.submitOperations(later...)
-			own.submitOperations(own.newRow(6, "usd", "", 31))
-			own.submitOperations(own.newRow(7, "eur", "", 10))
-			c.commitBlock(nil)
-			var sent []byte
-			for _, batch := range c.collectBatches() {
-				for _, operation := range batch.Operations {
-					sent = append(sent, operation.ID[15])
-				}
-			}
-			require.ElementsMatch(t, []byte{1, 2, 3, 6, 7}, sent)
-			c.commitAllBatches(4)
-			own.requireEmpty()
-		})
-	}
-}
-
 // commitBulk executes operations of one member in a single batch, which may exceed the limits of a block.
 func (c *cluster) commitBulk(operations []protocol.Operation) {
 	batch := c.chain.SignBatch(operations[0])
@@ -173,29 +149,6 @@ func TestRowsOfAnEmptyAccountKeepTheirOrderIfACreditArrives(t *testing.T) {
 		}
 		results := own.submitOperations(rows...)
 		c.commitBulk([]protocol.Operation{protocoltest.NewTransfer(100, 1, 0, fundedCount, 0)})
-		c.commitInReverse(5)
-		expected := slices.Concat(slices.Repeat([]any{outbox.StatusFinal}, fundedCount), slices.Repeat([]any{outbox.StatusRejected}, rowCount-fundedCount))
-		requireResults(t, own.waitForResults(results), expected...)
-	})
-}
-
-func TestExtensionOfRowsInTransitKeepsTheirOrder(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
-		const fundedCount, rowCount = 2, 15
-		account, _ := c.chain.State.GetAccount(0, []byte("usd"))
-		c.commitBulk([]protocol.Operation{newTransfer(100, account.Balance-fundedCount, 0)})
-		own.config.Network.GetCurrentEpoch().Parameters.MaxBlockOperations = 10
-		own.balances = map[string]uint64{"usd": fundedCount}
-		var rows []protocol.Operation
-		for number := range rowCount {
-			rows = append(rows, own.newRow(number+1, "usd", "", 1))
-		}
-		own.submitOperations(rows...)
-		c.commitBlock(nil)
-		for index := range rows {
-			rows[index].ExpiresAtMs++
-		}
-		results := own.submitOperations(rows...)
 		c.commitInReverse(5)
 		expected := slices.Concat(slices.Repeat([]any{outbox.StatusFinal}, fundedCount), slices.Repeat([]any{outbox.StatusRejected}, rowCount-fundedCount))
 		requireResults(t, own.waitForResults(results), expected...)

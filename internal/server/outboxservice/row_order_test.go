@@ -2,26 +2,17 @@ package outboxservice
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-)
+	"github.com/stretchr/testify/require"
 
-// applyRow reports whether balances cover row, and then applies it.
-func applyRow(balances map[string]uint64, row *protocol.Operation) bool {
-	if balances[string(row.DebitAccount)] < row.Amount {
-		return false
-	}
-	balances[string(row.DebitAccount)] -= row.Amount
-	if row.Creditor == row.Member {
-		balances[string(row.CreditAccount)] += row.Amount
-	}
-	return true
-}
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+)
 
 // newRow returns a transfer to an own account, or to another member if creditAccount is empty.
 func (f *fixture) newRow(number int, debitAccount, creditAccount string, amount uint64) protocol.Operation {
@@ -33,98 +24,103 @@ func (f *fixture) newRow(number int, debitAccount, creditAccount string, amount 
 	return row
 }
 
-// executeRows submits rows in batches of at most five, and executes the batches in transit in reverse
-// order. It checks that the outcomes are those of the stated order, and returns the block of each row.
-func executeRows(c *cluster, balances map[string]uint64, rows []protocol.Operation, shouldRestart func() bool) map[protocol.OperationID]int {
-	node, expected, blockIndexes := c.nodes[0], map[protocol.OperationID]bool{}, map[protocol.OperationID]int{}
+// newOrderedRows returns count transfers of 1, and limits a batch to two rows in a sequence and to 16 otherwise.
+func (f *fixture) newOrderedRows(count int) []protocol.Operation {
 	synctest.Wait()
-	node.config.Network.GetCurrentEpoch().Parameters.MaxBlockOperations = 10
-	node.balances = maps.Clone(balances)
+	f.config.Network.GetCurrentEpoch().Parameters.MaxBlockOperations = 32
+	rows := make([]protocol.Operation, count)
 	for index := range rows {
-		expected[rows[index].ID] = applyRow(balances, &rows[index])
+		rows[index] = newTransfer(uint64(index+1), 1, f.getExpiryMs(0)+f.config.Network.Timing.MaxLifetimeMs)
 	}
-	node.submitOperations(rows...)
-	for blockIndex := 0; len(blockIndexes) < len(rows); blockIndex++ {
-		if shouldRestart() {
-			node.restartAfterPowerLoss()
-			node.submitOperations(rows...)
+	return rows
+}
+
+// takeBatches returns the batches that were sent since its last call.
+func (c *cluster) takeBatches() []*protocol.Batch {
+	batches := c.collectBatches()
+	c.inTransit = nil
+	return batches
+}
+
+// submitInRequests splits rows into requests of which each follows the previous one.
+func (f *fixture) submitInRequests(rows []protocol.Operation, rowsPerRequest int) {
+	var options outbox.SubmitOptions
+	for request := range slices.Chunk(rows, rowsPerRequest) {
+		for _, result := range f.Submit(f.t.Context(), request, options) {
+			require.NoError(f.t, result.Err)
 		}
-		c.commitBlock(nil)
-		batches := c.collectBatches()
-		if len(batches) == 0 {
-			c.t.Fatalf("only %d of %d rows executed", len(blockIndexes), len(rows))
-		}
-		slices.Reverse(batches)
-		for _, batch := range batches {
-			for _, row := range batch.Operations {
-				if _, isDuplicate := blockIndexes[row.ID]; isDuplicate {
-					continue
-				}
-				blockIndexes[row.ID] = blockIndex
-				actual := applyRow(node.balances, &row)
-				if actual != expected[row.ID] {
-					c.t.Fatalf("row %s: expected applied = %t, actual %t", row.ID, expected[row.ID], actual)
-				}
-			}
-		}
-		c.commitBlock(batches)
+		options.After = request[len(request)-1].ID
 	}
-	node.requireEmpty()
-	return blockIndexes
 }
 
 func TestRowsHaveTheOutcomesOfTheirStatedOrder(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c, random, accounts := newCluster(t), rand.New(rand.NewPCG(seed, 0)), []string{"a", "b", "c", "d", "", "", ""}
-				rows := make([]protocol.Operation, 40)
-				for index := range rows {
-					rows[index] = c.nodes[0].newRow(index, accounts[random.IntN(4)], accounts[random.IntN(len(accounts))], 1+random.Uint64N(20))
+				founding, random := protocoltest.NewFixture(4, 4, 4), rand.New(rand.NewPCG(seed, 0))
+				switch seed % 3 {
+				case 0:
+					founding.Genesis.Configuration.ProtocolVersion = protocol.Version3
+				case 1:
+					founding.Genesis.Timing.MergeDepthMs = 5 * clusterBlockMs // Each snapshot point empties the buffer.
 				}
-				executeRows(c, map[string]uint64{"a": 1000, "b": random.Uint64N(150), "c": random.Uint64N(30), "d": 0}, rows, func() bool { return random.IntN(3) == 0 })
+				c := newClusterFrom(t, founding)
+				node := c.nodes[0]
+				rows := node.newOrderedRows(40)
+				node.submitInRequests(rows, 1+random.IntN(len(rows)))
+				var delayed []*protocol.Batch
+				for step := 0; len(c.ledger.entries) < len(rows); step++ {
+					require.Less(t, step, 1000, "only %d rows have executed", len(c.ledger.entries))
+					switch random.IntN(30) {
+					case 0:
+						node.restartAfterPowerLoss()
+					case 1:
+						node.submitInRequests(rows, 1+random.IntN(len(rows)))
+					case 2:
+						delayed = nil
+					case 3: // The ledger deletes the sequence.
+						for endMs := c.getLedgerTimeMs() + 31_000; step < 10 && c.getLedgerTimeMs() < endMs; {
+							c.commitBlock(nil)
+						}
+					}
+					delayed = append(delayed, c.takeBatches()...)
+					random.Shuffle(len(delayed), func(i, j int) { delayed[i], delayed[j] = delayed[j], delayed[i] })
+					count := random.IntN(len(delayed) + 1)
+					c.commitBlock(slices.Clone(delayed[:count]))
+					delayed = delayed[count:]
+				}
+				for index := range rows {
+					require.EqualValues(t, index, c.ledger.entries[rows[index].GetKey()].Position)
+				}
+				node.requireEmpty()
 			})
 		})
 	}
 }
 
-func TestOnlyDependentRowsWaitForTheirFunding(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		rows := []protocol.Operation{c.nodes[0].newRow(0, "reserve", "payroll", 100)}
-		for index := range 40 {
-			rows = append(rows, c.nodes[0].newRow(1+index, []string{"reserve", "payroll"}[index%2], "", 5))
-		}
-		blockIndexes := executeRows(c, map[string]uint64{"reserve": 200, "payroll": 0}, rows, func() bool { return false })
-		for _, row := range rows {
-			if actual := blockIndexes[row.ID]; actual > 1 || (actual > 0 && string(row.DebitAccount) == "reserve") {
-				t.Errorf("a row of the account %s executed in block %d", row.DebitAccount, actual)
-			}
-		}
+func TestUnfundedRequestsNeedOneBlockAndLoseOnlyTheirLastRowsToAnotherDebit(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		const fundedCount, rowCount = 7, 40
+		rows := own.newOrderedRows(rowCount)
+		own.submitInRequests(rows, 10)
+		c.commitBlock(nil)
+		batches := c.takeBatches()
+		slices.Reverse(batches)
+		account, _ := c.chain.State.GetAccount(0, []byte("usd"))
+		debit := c.chain.SignBatch(newTransfer(100, account.Balance-fundedCount, 0))
+		c.commitBlock(slices.Insert(batches, len(batches)/2, debit))
+		expected := slices.Concat(slices.Repeat([]any{outbox.StatusFinal}, fundedCount), slices.Repeat([]any{outbox.StatusRejected}, rowCount-fundedCount))
+		requireResults(t, own.submitOperations(rows...), expected...)
+		own.requireEmpty()
 	})
 }
 
-func TestOnlyACoverableDebitOfAnotherRequestHoldsRows(t *testing.T) {
-	for otherAmount, expectedCount := range map[uint64]int{1_000_000: 3, 995: 2} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newCluster(t)
-			node := c.nodes[0]
-			synctest.Wait()
-			node.balances = map[string]uint64{"busy": 1000}
-			repeated := node.newRow(1, "busy", "", 5)
-			node.submitOperations(node.newRow(0, "busy", "", otherAmount))
-			node.submitOperations(repeated)
-			node.submitOperations(repeated, node.newRow(2, "busy", "", 5))
-			c.commitBlock(nil)
-			sentIDs := map[protocol.OperationID]bool{}
-			for _, batch := range c.collectBatches() {
-				for _, row := range batch.Operations {
-					sentIDs[row.ID] = true
-				}
-			}
-			if len(sentIDs) != expectedCount {
-				t.Errorf("other amount %d: expected %d operations before one is final, actual %d", otherAmount, expectedCount, len(sentIDs))
-			}
-		})
-	}
+func TestRequestCannotFollowAnUnknownID(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		rows := own.newOrderedRows(2)
+		options := outbox.SubmitOptions{After: rows[0].ID}
+		requireResults(t, own.Submit(t.Context(), rows[1:], options), outbox.ErrUnknownPrecedingID)
+		c.commitBulk(rows[:1])
+		requireResults(t, own.Submit(t.Context(), rows[1:], options), outbox.StatusPending)
+	})
 }

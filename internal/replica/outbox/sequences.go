@@ -1,0 +1,107 @@
+package outbox
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// sequence is the node's view of a protocol.Sequence. The router resends each batch until it is in a final block. If the
+// ledger defers it there, and then does not execute it, the machine sends it again.
+type sequence struct {
+	id        protocol.SequenceID
+	nextIndex uint32
+	batches   []sequenceBatch // The last indexes before nextIndex, from the first batch with a pending row on.
+}
+
+type sequenceBatch struct {
+	rows []*record
+	// isDeferred is set if a final block gave the batch protocol.OutcomeDeferred after the machine last sent it.
+	isDeferred bool
+}
+
+// isFinished is true for nil.
+func (s *sequence) isFinished() bool { return s == nil || len(s.batches) == 0 }
+
+// getExtension returns the extension of s.batches[offset].
+func (s *sequence) getExtension(offset int) protocol.Sequence {
+	return protocol.Sequence{ID: s.id, Index: s.nextIndex - uint32(len(s.batches)-offset)}
+}
+
+// newSequenceID returns an ID that differs between the member's nodes, and between the runs of one node.
+func (m *Machine) newSequenceID(firstRow *record) protocol.SequenceID {
+	m.sequenceCount++
+	seed := codec.AppendUint(codec.AppendBool(firstRow.operation.Hash.AppendTo(nil), m.config.IsSecondary), m.sequenceCount)
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(seed, uint64(m.config.GetTime().UnixNano())))
+	return protocol.SequenceID(digest[:])
+}
+
+func (m *Machine) startSequence(firstRow *record) *sequence {
+	started := &sequence{id: m.newSequenceID(firstRow)}
+	m.sequences = append(m.sequences, started)
+	return started
+}
+
+// appendBatch sends rows as the next batch of target.
+func (m *Machine) appendBatch(target *sequence, rows []*record) {
+	for _, row := range rows {
+		row.sequence = target
+	}
+	target.batches, target.nextIndex = append(target.batches, sequenceBatch{rows: rows}), target.nextIndex+1
+	m.sendRows(rows, new(target.getExtension(len(target.batches)-1)))
+}
+
+// markDeferredBatches sets sequenceBatch.isDeferred for the batches in the blocks of diff.
+func (m *Machine) markDeferredBatches(diff *ledger.Diff) {
+	if len(m.sequences) == 0 {
+		return
+	}
+	for batch, outcomes := range diff.IterateBatches() {
+		if batch.Member != m.config.Self || outcomes[0] != protocol.OutcomeDeferred {
+			continue
+		}
+		extension, _ := batch.GetSequence()
+		for _, own := range m.sequences {
+			if firstIndex := own.getExtension(0).Index; own.id == extension.ID && firstIndex <= extension.Index && extension.Index < own.nextIndex {
+				own.batches[extension.Index-firstIndex].isDeferred = true
+			}
+		}
+	}
+}
+
+// advanceSequences follows a commit. It forgets the finished batches, and resends those that the ledger has dropped.
+func (m *Machine) advanceSequences() {
+	m.sequences = slices.DeleteFunc(m.sequences, func(own *sequence) bool {
+		for len(own.batches) > 0 && !slices.ContainsFunc(own.batches[0].rows, m.isSendable) {
+			own.batches[0], own.batches = sequenceBatch{}, own.batches[1:]
+		}
+		// While the router still has the first batch, the ledger would drop the later ones again.
+		if len(own.batches) > 0 && own.batches[0].isDeferred {
+			m.resendBatches(own)
+		}
+		return own.isFinished()
+	})
+}
+
+// resendBatches sends the batches of own that are neither in transit nor buffered. If the ledger has deleted the
+// sequence, or waits for a batch that the node no longer sends, all batches leave again under a new ID.
+func (m *Machine) resendBatches(own *sequence) {
+	records, self := m.final.Records, m.config.Self
+	isRestarted := records.GetNextBatchIndex(self, own.id) < own.getExtension(0).Index
+	if isRestarted {
+		own.batches = slices.DeleteFunc(own.batches, func(batch sequenceBatch) bool { return !slices.ContainsFunc(batch.rows, m.isSendable) })
+		own.id, own.nextIndex = m.newSequenceID(own.batches[0].rows[0]), uint32(len(own.batches))
+	}
+	for offset := range own.batches {
+		batch, extension := &own.batches[offset], own.getExtension(offset)
+		if isRestarted || (batch.isDeferred && !records.HasBufferedBatch(self, extension)) {
+			batch.isDeferred = false
+			m.sendRows(batch.rows, &extension)
+			m.metrics.resentSequenceBatches.Inc()
+		}
+	}
+}
