@@ -45,9 +45,10 @@ type EqualPaymentList struct {
 // FindEqualPayments lists the transfers that the member's node would refuse with CodeEqualPayment. It sends no payment.
 // A transfer needs no ID, and one without a DuplicateCheck is checked like one with an empty origin.
 func (c *Client) FindEqualPayments(ctx context.Context, transfers []TransferRequest) (payments []EqualPayment, _ error) {
+	maxLength := MaxBulkTransferCount
 	for firstIndex, endIndex := 0, 0; firstIndex < len(transfers); firstIndex = endIndex {
 		body := []byte(`{"transfers":[`)
-		for ; endIndex < min(len(transfers), firstIndex+MaxBulkTransferCount) && len(body) < maxCheckBodyBytes; endIndex++ {
+		for ; endIndex < min(len(transfers), firstIndex+maxLength) && len(body) < maxCheckBodyBytes; endIndex++ {
 			item, err := encodeBody(&transfers[endIndex])
 			if err != nil {
 				return nil, err
@@ -55,7 +56,10 @@ func (c *Client) FindEqualPayments(ctx context.Context, transfers []TransferRequ
 			body = append(append(body, item...), ',')
 		}
 		list, err := fetchJSON[EqualPaymentList](ctx, c, request{path: "/v1/transfers/equal", body: append(body[:len(body)-1], "]}"...)})
-		if err != nil {
+		if HasCode(err, CodeRequestTooLarge) && endIndex-firstIndex > 1 { // A proxy has a lower limit.
+			maxLength, endIndex = (endIndex-firstIndex)/2, firstIndex
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		for _, payment := range list.EqualPayments {

@@ -47,11 +47,27 @@ type (
 // MessageOptions supplies what a message leaves open. Each field is the flag of that name of transfer --file.
 type MessageOptions struct {
 	// Reference names the message in every repeat of it. A pacs.008 needs it unless every transaction has a UETR.
-	Reference                                string
-	DebitAccount, CreditAccount              string
-	ExpiresAt, NotSentBefore                 time.Time
-	RetriesRejected, IgnoresSettlementDate   bool
-	AllowsSimilarReference, AssumesUnchanged bool
+	Reference                              string
+	DebitAccount, CreditAccount            string
+	ExpiresAt                              time.Time
+	RetriesRejected, IgnoresSettlementDate bool
+	AllowsEqualPayments                    bool
+}
+
+// FileCancellationRequest names the payments to stop.
+type FileCancellationRequest struct {
+	Reference string `json:"reference" doc:"The reference of a payment file or pacs.008."`
+}
+
+// CancelFile stops the unfinished payments that a file or message sent under reference without stating their IDs.
+// Each result is the outcome of one such ID: rejected with DS02, unless its payment came first.
+func (c *Client) CancelFile(ctx context.Context, reference string) ([]Result, error) {
+	body, err := encodeBody(&FileCancellationRequest{Reference: reference})
+	if err != nil {
+		return nil, err
+	}
+	response, err := fetchJSON[Results](ctx, c, request{path: "/v1/file-cancellations", body: body, waitTimeout: waitTimeout})
+	return response.Results, err
 }
 
 // MessageReport is a pacs.002. docs/iso20022.md explains its statuses.
@@ -101,13 +117,10 @@ func (c *Client) SubmitMessage(ctx context.Context, message []byte, messageOptio
 	request.query.Set("credit_account", messageOptions.CreditAccount)
 	request.query.Set("retry_rejected", strconv.FormatBool(messageOptions.RetriesRejected))
 	request.query.Set("ignore_settlement_date", strconv.FormatBool(messageOptions.IgnoresSettlementDate))
-	for name, isSet := range map[string]bool{"allow_similar_reference": messageOptions.AllowsSimilarReference, "assume_unchanged": messageOptions.AssumesUnchanged} {
-		if isSet { // A node of release 0.2.0 refuses these names.
-			request.query.Set(name, "true")
-		}
+	if messageOptions.AllowsEqualPayments { // A node of release 0.3.0 refuses this name.
+		request.query.Set("allow_equal_payments", "true")
 	}
 	setTimeParameter(request.query, "expires_at", messageOptions.ExpiresAt)
-	setTimeParameter(request.query, "not_sent_before", messageOptions.NotSentBefore)
 	for {
 		sentAt := time.Now()
 		latest, err := fetchResponse(ctx, c, request, decodeMessageReport, nil)

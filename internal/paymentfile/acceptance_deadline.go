@@ -50,18 +50,3 @@ func (l timeLimit) moveToEarliestZone(timeoutAt time.Time) timeLimit {
 	}
 	return l
 }
-
-// limitReservation keeps the reservation of the payment at index, which is to be sent to credited, from outlasting a
-// deadline whose time zone the creditor's node does not know.
-func (p *Plan) limitReservation(index int, credited *accountUse) {
-	deadline, request := p.getDeadline(index), &p.requests[index]
-	if !deadline.hasAssumedZone || !credited.requiresAcceptance {
-		return
-	}
-	if latest := deadline.instant.Add(-credited.acceptanceTimeout); latest.Before(p.file.network.Reference.Time) {
-		p.refusePayment(index, iso20022.NewError("DT01", "%s has no UTC offset, so the creditor cannot tell when it passes, and account %s/%s has %s to accept; "+
-			"add an offset such as +01:00 to it or to CreDtTm", deadline.path, credited.member, credited.account, credited.acceptanceTimeout))
-	} else if latest.Before(request.ExpiresAt) {
-		request.ExpiresAt = latest
-	}
-}

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/big"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,7 +24,6 @@ type accountUse struct {
 	actualCurrency            string // Empty if the account does not exist.
 	requiresAcceptance        bool
 	isClosed                  bool
-	acceptanceTimeout         time.Duration
 	// balance is the lesser of the final and the tentative balance, minus the payments sent since.
 	balance big.Rat
 }
@@ -74,7 +72,7 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 		}
 	}
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("nothing was sent, because the lookup of the accounts failed: %w", err)
+		return fmt.Errorf("the look-up of the accounts failed: %w", err)
 	}
 	for _, use := range uses {
 		p.mayReserve = p.mayReserve || (use.requiresAcceptance && use.isCredited)
@@ -82,11 +80,6 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 			p.addDefect(use.paymentIndex, iso20022.NewError(use.absenceReason, "account %s/%s does not exist", use.member, use.account))
 		} else if use.actualCurrency != use.currency {
 			p.addDefect(use.paymentIndex, iso20022.NewError("AM03", "account %s/%s holds %s, not %s", use.member, use.account, use.actualCurrency, use.currency))
-		}
-	}
-	for index, credited := range p.creditAccounts {
-		if p.Results[index].Status == StatusUnsent {
-			p.limitReservation(index, credited)
 		}
 	}
 	return nil
@@ -137,7 +130,7 @@ func (p *Plan) findUncoveredAccounts(chunks []*chunk) map[string]bool {
 
 func (p *Plan) reloadBalances(ctx context.Context, accounts map[string]*accountUse) error {
 	uses := slices.Collect(maps.Values(accounts))
-	return lookUpRange(ctx, 0, len(uses), func(ctx context.Context, index int) error { return uses[index].loadAccount(ctx, p.node) })
+	return runConcurrently(ctx, lookupConcurrency, len(uses), func(ctx context.Context, index int) error { return uses[index].loadAccount(ctx, p.node) })
 }
 
 func (u *accountUse) loadAccount(ctx context.Context, node Node) error {
@@ -146,7 +139,7 @@ func (u *accountUse) loadAccount(ctx context.Context, node Node) error {
 		return nil
 	}
 	u.actualCurrency, u.requiresAcceptance = account.Currency, account.Incoming == protocol.IncomingRequireAcceptance.String()
-	u.isClosed, u.acceptanceTimeout = account.Incoming == client.IncomingClosed, time.Duration(account.TimeoutSeconds)*time.Second
+	u.isClosed = account.Incoming == client.IncomingClosed
 	final, hasFinal := iso20022.ParseDecimal(account.Balance)
 	tentative, hasTentative := iso20022.ParseDecimal(account.TentativeBalance)
 	if hasFinal && hasTentative {

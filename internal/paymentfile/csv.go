@@ -77,6 +77,9 @@ func (p *parser) convertRow(reader *csvtable.Reader, cells []string) (client.Tra
 		ID: cells[idColumn], DebitAccount: cmp.Or(cells[debitAccountColumn], p.options.DebitAccount), CreditAccount: cells[creditAccountColumn],
 		Memo: norm.NFC.String(cells[memoColumn]), ExpiresAt: p.options.ExpiresAt,
 	}
+	if cells[creditorColumn] == "" {
+		return transfer, iso20022.NewError("CNOR", "creditor is missing; if this row is a total or a remark, delete it, and state a total with --control-sum")
+	}
 	if transfer.DebitAccount == "" {
 		return transfer, iso20022.NewError("AC02", "debit_account is missing; add it, or pass --from ACCOUNT")
 	}

@@ -1,7 +1,6 @@
 package paymentfile
 
 import (
-	"context"
 	"reflect"
 	"slices"
 
@@ -27,23 +26,27 @@ func (p *parser) findEarlierOriginal(payment *Payment, returnID string, candidat
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	attempts, err := p.findAttempts(p.File, payment, ids)
-	attempts = slices.DeleteFunc(attempts, func(attempt *client.Operation) bool {
+	history, err := p.findAttempts(payment, ids)
+	history = slices.DeleteFunc(history, func(earlier attempts) bool {
+		attempt := earlier.last
+		if attempt == nil {
+			return true
+		}
 		isUndecryptable := attempt.IsMemoUnreadable && attempt.MemoDigest == ""
 		return !isUndecryptable && !p.isSameMemo(payment.Transfer.Memo, attempt.Memo)
 	})
-	if err != nil || len(attempts) == 0 {
+	if err != nil || len(history) == 0 {
 		return nil, err
 	}
-	attempt := attempts[max(0, slices.IndexFunc(attempts, func(attempt *client.Operation) bool { return !isUnpaid(attempt) }))]
+	earlier := history[max(0, slices.IndexFunc(history, func(earlier attempts) bool { return !isUnpaid(earlier.last) }))]
+	attempt, original := earlier.last, originalsByID[earlier.firstID]
 	if isUnpaid(attempt) && match != nil {
 		// A retry takes the original that matches now, and so do the runs after it.
-		retries, err := p.findAttempts(p.File, payment, []string{p.deriveLinkedID(match, returnID)})
-		if err != nil || len(retries) > 0 {
+		retries, err := p.findAttempts(payment, []string{p.deriveLinkedID(match, returnID)})
+		if err != nil || hasAttempt(retries) {
 			return nil, err
 		}
 	}
-	original := originalsByID[attempt.ID]
 	switch {
 	case isUnpaid(attempt) && p.options.RetriesRejected:
 		return nil, nil
@@ -59,21 +62,4 @@ func hasSameHeader(memo, earlierMemo string) bool {
 	payment, err := iso20022.DecodeMemo(memo)
 	earlier, earlierErr := iso20022.DecodeMemo(earlierMemo)
 	return err == nil && earlierErr == nil && reflect.DeepEqual(payment.GroupHeader, earlier.GroupHeader)
-}
-
-// listAttempts returns the operations under ids, with the memo of payment where the token may see only its digest.
-func (f *File) listAttempts(ctx context.Context, node Node, payment *Payment, ids []string) (attempts []*client.Operation, _ error) {
-	ids, err := f.filterKnownIDs(ctx, node, ids)
-	if err != nil {
-		return nil, err
-	}
-	for _, id := range ids {
-		attempt, err := f.findAttempt(ctx, node, payment, id)
-		if err != nil {
-			return nil, err
-		} else if attempt != nil {
-			attempts = append(attempts, attempt)
-		}
-	}
-	return attempts, nil
 }

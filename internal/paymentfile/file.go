@@ -3,13 +3,11 @@
 package paymentfile
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"math/big"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -39,9 +37,6 @@ type Options struct {
 	// payments of a pacs.008 file.
 	DebitAccount, CreditAccount string
 	ExpiresAt                   time.Time
-	// NotSentBefore is the user's statement that no earlier run precedes this time. A node whose history
-	// of the member starts later is refused.
-	NotSentBefore time.Time
 	// Location is the time zone of a message whose CreDtTm has no numeric UTC offset, or nil if it is unknown.
 	Location *time.Location
 	// DecimalSeparator is '.' or ',' for a CSV file, or 0 to infer it for each amount.
@@ -50,11 +45,11 @@ type Options struct {
 	ControlSum *big.Rat
 	// IgnoresSettlementDate permits a pacs.008 transaction whose earliest settlement time is in the future.
 	IgnoresSettlementDate bool
-	// AllowsSimilarReference permits a new file that starts like a recent one whose reference is one typing error away.
-	AllowsSimilarReference bool
-	// AssumesUnchanged is the user's statement that no earlier run had the payments without an ID at other ordinals.
-	AssumesUnchanged bool
-	// RetriesRejected sends again the payments that expired, and those without a stated ID that the ledger rejected.
+	// AllowsEqualPayments states that payments equal to recently paid ones of another file are new.
+	AllowsEqualPayments bool
+	// IsDryRun means that the plan is never sent. NewPlan then passes no barrier, which writes an entry.
+	IsDryRun bool
+	// RetriesRejected sends again the payments that expired or were rejected, each under its retry ID.
 	RetriesRejected bool
 	// RetriesOncePerMessage exempts from RetriesRejected a payment whose last attempt is an equal retry under the same MsgId.
 	// A caller that repeats its request for a later report then makes no further attempt.
@@ -90,22 +85,9 @@ type File struct {
 	Message *iso20022.Message
 
 	network *client.Network
-	// options has the normalized form of statedReference.
-	options         Options
-	statedReference string
-	ordinalCount    int
-	// messageHash is the hexadecimal SHA-256 of the file that holds Message.
-	messageHash string
-	// newSegment has the indexes of the payments that no earlier run has labeled.
-	newSegment []int
-	// segments has the indexes of the payments of each segment that an earlier run has labeled.
-	segments [][]int
-	// retryEndTimes has, by the first index of a segment, the time until which the label of an unfinished retry fixes its content.
-	retryEndTimes map[int]time.Time
-	// revisions has, in ledger order, the revisions that earlier runs have put on the ledger.
-	revisions []revision
-	// nextRevisionID is empty if the file needs no revisions.
-	nextRevisionID string
+	options Options
+	// derivedIndexes has the indexes of the transfers without a stated ID, by ordinal.
+	derivedIndexes []int
 }
 
 // Payment is one CSV row or pacs.008 transaction.
@@ -116,70 +98,12 @@ type Payment struct {
 	// SkipDetail is not empty for a transaction whose debtor agent is not the node's member.
 	SkipDetail string
 	// ordinal counts the payments without a stated ID from 1. It is 0 for the others.
-	ordinal int
-	// isStageEnd is set if later payments leave only once this one has a position.
-	isStageEnd      bool
+	ordinal         int
 	start, deadline timeLimit
-	// zoneErr is set if a time has an unknown time zone. The payment can then be reported, but not sent.
+	// zoneErr is set if a time has an unknown time zone or day. The payment can then be reported, but not sent.
 	zoneErr error
 	isCopy  bool
 	link    link
-}
-
-// InvalidFileError lists why nothing of a file was sent.
-type InvalidFileError struct {
-	// Message is the pacs.008 message to respond to, if the file could be read as one.
-	Message *iso20022.Message
-	// Defects holds the first of DefectCount defects.
-	Defects     []*iso20022.Error
-	DefectCount int
-	// isPermanent means that a defect is a permanentError, and isRejected also that no other version of
-	// the message was sent. Only then is it safe for a bank to refund its customers.
-	isPermanent, isRejected bool
-	// hasUncheckedPayments means that DefectCount is a lower bound.
-	hasUncheckedPayments bool
-}
-
-// isSettled reports whether a further defect could change neither Defects nor the status of the report.
-func (e *InvalidFileError) isSettled() bool { return e.isPermanent && len(e.Defects) == maxDefectCount }
-
-// permanentError is a defect that no flag, later time or change on the ledger removes.
-type permanentError struct{ error }
-
-func (e permanentError) Unwrap() error { return e.error }
-
-// IsRejected reports whether no run can send the message, and none has sent any of it.
-func (e *InvalidFileError) IsRejected() bool { return e.isRejected }
-
-func (e *InvalidFileError) Error() string {
-	var text strings.Builder
-	text.WriteString("nothing was sent:")
-	for _, defect := range e.Defects {
-		fmt.Fprintf(&text, "\n  %s (%s)", defect.Detail, defect.Reason)
-	}
-	if omittedCount := e.DefectCount - len(e.Defects); e.hasUncheckedPayments {
-		text.WriteString("\n  and the later transactions were not checked")
-	} else if omittedCount > 0 {
-		fmt.Fprintf(&text, "\n  and %d more", omittedCount)
-	}
-	return text.String()
-}
-
-// addDefect records err, with the payment's label in front if there is one.
-func (e *InvalidFileError) addDefect(label string, err error) {
-	e.DefectCount++
-	e.isPermanent = e.isPermanent || errors.As(err, new(permanentError))
-	if len(e.Defects) == maxDefectCount {
-		return
-	}
-	defect, hasReason := errors.AsType[*iso20022.Error](err)
-	if !hasReason {
-		defect = iso20022.NewError("FF01", "%v", err)
-	}
-	if label != "" {
-		defect = iso20022.NewError(defect.Reason, "%s: %s", label, defect.Detail)
-	}
-	e.Defects = append(e.Defects, defect)
 }
 
 // ReadFile reads a file or pipe of at most MaxSizeBytes.
@@ -203,14 +127,12 @@ func ReadFile(path string) ([]byte, error) {
 // parseFile validates a whole file for the member whose node returned network. It tells the formats
 // apart by content. With defects, it also returns what it could read. Only returns and recalls need lookups.
 func parseFile(data []byte, network *client.Network, options Options, lookups *originalLookups) (*File, *InvalidFileError) {
-	p := &parser{File: &File{network: network, options: options, statedReference: options.Reference}, directory: newDirectory(network), idNumbers: map[string]int{}}
-	p.options.Reference, p.originalLookups = normalizeReference(options.Reference), lookups
+	p := &parser{File: &File{network: network, options: options}, directory: newDirectory(network), originalLookups: lookups, idNumbers: map[string]int{}}
 	p.checkMemoAccess = sync.OnceValue(func() error {
 		_, err := lookups.searchTransfers(client.SearchQuery{Reference: iso20022.NotProvided, Limit: 1})
 		return err
 	})
 	if iso20022.IsXML(data) {
-		p.messageHash = fmt.Sprintf("%x", sha256.Sum256(data))
 		p.parseMessage(data)
 	} else {
 		p.parseCSV(data)
@@ -270,10 +192,10 @@ func (p *parser) addPayment(payment Payment, err error) {
 // appendPayment gives a payment without an ID its ordinal.
 func (p *parser) appendPayment(payment Payment) {
 	if payment.SkipDetail == "" && payment.Transfer.ID == "" && p.getKind() == protocol.KindTransfer {
-		p.ordinalCount++
-		payment.ordinal = p.ordinalCount
+		p.derivedIndexes = append(p.derivedIndexes, len(p.Payments))
+		payment.ordinal = len(p.derivedIndexes)
 	}
-	if payment.ordinal == 1 && p.options.Reference == "" {
+	if payment.ordinal == 1 && !p.hasReference() {
 		p.invalid.addDefect(p.formatLabel(payment.Number), errMissingReference)
 	}
 	p.Payments = append(p.Payments, payment)

@@ -1,28 +1,19 @@
 package paymentfile
 
 import (
-	"context"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lindqvist-cooperative/ledger/client"
 )
 
-type nodeWithNetworkAndPayments struct{ nodeWithPayments }
-
-func (nodeWithNetworkAndPayments) GetNetwork(context.Context) (client.Network, error) {
-	return *testNetwork, nil
-}
-
-func (nodeWithNetworkAndPayments) SearchTransfers(context.Context, client.SearchQuery) (client.SearchPage, error) {
-	return client.SearchPage{}, nil
-}
-
 func isGroupRejected(t *testing.T, message string, paidIDs ...string) bool {
-	_, err := NewPlan(t.Context(), nodeWithNetworkAndPayments{nodeWithPayments{paidIDs: paidIDs}}, []byte(message), Options{Reference: "2030-01"})
+	node := &nodeWithOperations{}
+	for _, id := range paidIDs {
+		node.operations = append(node.operations, newPayment(id))
+	}
+	_, err := NewPlan(t.Context(), node, []byte(message), Options{Reference: "2030-01"})
 	var invalid *InvalidFileError
 	require.ErrorAs(t, err, &invalid)
 	return invalid.IsRejected()

@@ -2,28 +2,29 @@ package paymentfile
 
 import (
 	"crypto/sha256"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
 
 	"github.com/google/uuid"
+	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
-// The domains, firstStageLength and the derivation never change: a new ID for an old payment would pay it again.
+// The domains and the derivations never change: a new ID for an old payment would pay it again.
 const (
-	idDomain = "lindqvist payment file 2"
-	// contentIDDomain is that of release 0.1.0, which derived IDs from the content.
-	contentIDDomain = "lindqvist payment file 1"
+	rowIDDomain      = "lindqvist payment file 2"
+	manifestIDDomain = "lindqvist payment file manifest 1"
 )
 
-// firstStageLength is the ordinal after which a file without labels continues only once that payment is on the
-// ledger. So the look-ups up to it show whether any run has sent a later one, whatever a node has lost.
-const firstStageLength = 128
+// caseDependentMarkPattern matches the marks that a change of case adds or drops: Greek accents, and the dot of a Turkish i.
+var caseDependentMarkPattern = regexp.MustCompile(`(\p{Greek})\p{Mn}+|(i)\x{0307}`)
 
 // normalizeReference removes the differences that a person does not see or mean.
 func normalizeReference(reference string) string {
@@ -36,6 +37,12 @@ func normalizeReference(reference string) string {
 	return strings.Join(strings.Fields(visible), " ")
 }
 
+// foldReference is normalizeReference with one result for each case of a reference, in any language.
+func foldReference(reference string) string {
+	folded := strings.ReplaceAll(cases.Fold().String(normalizeReference(reference)), "ı", "i")
+	return norm.NFC.String(caseDependentMarkPattern.ReplaceAllString(norm.NFD.String(folded), "$1$2"))
+}
+
 // hashID returns an ID in the form of a UETR.
 func hashID(index int, fields ...string) string {
 	const uetrVersion = 4
@@ -43,26 +50,31 @@ func hashID(index int, fields ...string) string {
 	return uuid.NewHash(sha256.New(), uuid.Nil, codec.AppendUint(hash.AppendTo(nil), index), uetrVersion).String()
 }
 
-// deriveID returns the ID of the payment with the given ordinal after rejectionCount rejections, each
-// of which consumed an ID. It does not depend on the content, so it reveals none, and a changed
-// payment meets its earlier attempt.
-func (f *File) deriveID(ordinal, rejectionCount int) string {
-	return f.deriveIDUnder(f.options.Reference, ordinal, rejectionCount)
+// referenceIDs derives the IDs of a normalized reference of the member whose node returned network.
+type referenceIDs struct {
+	network   *client.Network
+	reference string
 }
 
-func (f *File) deriveIDUnder(reference string, ordinal, rejectionCount int) string {
-	return hashID(rejectionCount, idDomain, f.network.GenesisHash, f.network.Member, reference, strconv.Itoa(ordinal))
+// deriveRowID returns the ID of the first attempt of the payment with ordinal if rejectionCount is 0. Only earlier releases
+// used other counts. The ID does not depend on the content, so it reveals none, and a changed payment meets its earlier attempt.
+func (r referenceIDs) deriveRowID(ordinal, rejectionCount int) string {
+	return hashID(rejectionCount, rowIDDomain, r.network.GenesisHash, r.network.Member, r.reference, strconv.Itoa(ordinal))
 }
 
-// deriveContentID returns the first ID that release 0.1.0 gave to the payment with the given index.
-func (f *File) deriveContentID(index int, reference string) string {
-	transfer := &f.Payments[index].Transfer
-	fields := []string{contentIDDomain, reference, "", transfer.Creditor, transfer.Amount, transfer.Currency}
-	if f.Message == nil {
-		return hashID(0, append(fields, transfer.CreditAccount)...)
+func (r referenceIDs) deriveManifestID(number int) string {
+	return hashID(number, manifestIDDomain, r.network.GenesisHash, r.network.Member, r.reference)
+}
+
+func (f *File) hasReference() bool { return normalizeReference(f.options.Reference) != "" }
+
+// listStatedIDs is parallel to f.Payments, and has "" for a payment without an ID.
+func (f *File) listStatedIDs() []string {
+	ids := make([]string, len(f.Payments))
+	for index := range f.Payments {
+		ids[index] = f.Payments[index].Transfer.ID
 	}
-	transaction := &f.Message.Transactions[index]
-	return hashID(0, append(fields, strings.TrimSpace(transaction.InstructionID), strings.TrimSpace(transaction.EndToEndID), strings.TrimSpace(transaction.TransactionID))...)
+	return ids
 }
 
 var errMissingReference = iso20022.NewError("CH21", "there is no id or UETR, so the file needs a --reference, such as payroll-2030-01, that is the same in every run of it and differs from every other file's. "+

@@ -78,7 +78,8 @@ func TestDeadlineBoundsTheExpiry(t *testing.T) {
 	} {
 		plan := &Plan{file: parseText(t, text), Results: make([]Result, 1)}
 		plan.requests = append(plan.requests, plan.file.Payments[0].Transfer)
-		plan.prepareRequest(0, "")
+		plan.history.payments = make([]attempts, 1)
+		plan.prepareRequest(0)
 		if actual := fmt.Sprintf("%s %v", plan.requests[0].ExpiresAt.UTC().Format(time.RFC3339), plan.invalid.Defects); !strings.Contains(actual, expected) {
 			t.Errorf("expected %q, actual %q", expected, actual)
 		}

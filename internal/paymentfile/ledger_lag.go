@@ -18,7 +18,7 @@ var ledgerDependentReasons = []string{"NOOR", "CNOR", "DNOR", "AM03"}
 
 // mayResultFromLag reports whether a node with a later checkpoint could find none of the defects in invalid.
 func (f *File) mayResultFromLag(invalid *InvalidFileError) bool {
-	return !f.isMemberRemoved() && !invalid.isPermanent &&
+	return !hasMemberState(f.network, protocol.MemberRemoved) && !invalid.isPermanent &&
 		!slices.ContainsFunc(invalid.Defects, func(defect *iso20022.Error) bool { return !slices.Contains(ledgerDependentReasons, defect.Reason) })
 }
 

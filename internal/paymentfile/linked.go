@@ -18,8 +18,8 @@ import (
 // linkedIDDomain and the derivation in deriveLinkedID never change: a new ID for an old return would pay it again.
 const linkedIDDomain = "lindqvist linked message 1"
 
-// linkedConcurrency is the number of returns or recalls that can share one fsync of the node.
-const linkedConcurrency = 64
+// submissionConcurrency is the number of returns, recalls or cancellations that can share one fsync of the node.
+const submissionConcurrency = 64
 
 // link makes a payment a return or a recall.
 type link struct {
@@ -143,7 +143,7 @@ func findReason(source *iso20022.Payment) (string, error) {
 func (p *Plan) submitLinked(ctx context.Context, indexes []int, options client.Options) ([]client.Result, error) {
 	results := make([]client.Result, len(indexes))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(linkedConcurrency)
+	group.SetLimit(submissionConcurrency)
 	resultIndexes := make([]int, len(indexes))
 	for resultIndex := range resultIndexes {
 		resultIndexes[resultIndex] = resultIndex
@@ -177,10 +177,22 @@ func (p *Plan) submitOneLinked(ctx context.Context, request *client.TransferRequ
 	}
 	return p.node.ReturnTransfer(ctx, client.ReturnRequest{
 		ID: request.ID, OriginalDebtor: link.originalDebtor, OriginalID: link.originalID, Amount: request.Amount, Reason: link.reason, Memo: request.Memo, ExpiresAt: request.ExpiresAt,
+		AllowsEqualPayments: p.file.options.AllowsEqualPayments,
 	}, options)
 }
 
 // hasUnidentifiedLink reports whether the original of a return or recall was not found, so that an earlier attempt would not be either.
 func (f *File) hasUnidentifiedLink() bool {
 	return f.getKind() != protocol.KindTransfer && slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.Transfer.ID == "" })
+}
+
+func (f *File) hasMissingOriginal() bool {
+	return slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.link.isOriginalMissing })
+}
+
+func (f *File) hasSecondaryNode() bool {
+	return slices.ContainsFunc(f.network.Members, func(member client.Member) bool {
+		node := protocol.Member{Name: member.Name}
+		return member.State == string(protocol.MemberSecondary) && node.GetOwnerName() == f.network.Member
+	})
 }

@@ -26,7 +26,7 @@ func ComputeMemoDigest(id, memo string) string {
 
 // restoreMemo gives an attempt whose memo the token may not read the memo of payment, if the two are equal.
 func restoreMemo(ctx context.Context, node Node, payment *Payment, attempt *client.Operation) error {
-	if attempt.MemoDigest == "" {
+	if attempt == nil || attempt.MemoDigest == "" {
 		return nil
 	}
 	digest, err := node.ComputeKeyedDigest(ctx, ComputeMemoDigest(attempt.ID, payment.Transfer.Memo))

@@ -17,13 +17,10 @@ const (
 	candidatePageLength = 100
 )
 
-// originalLookups are the requests by which a return or recall finds its original.
-type originalLookups struct {
-	// searchTransfers is Node.SearchTransfers.
-	searchTransfers func(client.SearchQuery) (client.SearchPage, error)
-	// findAttempts is File.listAttempts.
-	findAttempts func(file *File, payment *Payment, ids []string) ([]*client.Operation, error)
-}
+// missingOriginalError is the defect of a transaction whose original is not final at the node's checkpoint.
+type missingOriginalError struct{ error }
+
+func (e missingOriginalError) Unwrap() error { return e.error }
 
 // findOriginal returns the one final transfer that has every identifier which a return or recall states. It appends
 // to candidates each transfer with one of its references.
@@ -122,7 +119,7 @@ func omitReplacedAttempts(matches []client.Operation) (latest []client.Operation
 	for index := range matches {
 		match := &matches[index]
 		isSuccessor := func(later client.Operation) bool {
-			return later.Debtor == match.Debtor && (later.ID == match.ID ||
+			return later.Debtor == match.Debtor && (iso20022.IsUETROf(match.ID, later.ID) ||
 				(later.Amount == match.Amount && later.Currency == match.Currency && ComputeMemoDigest("", later.Memo) == ComputeMemoDigest("", match.Memo)))
 		}
 		if !isUnpaid(match) || !slices.ContainsFunc(latest, isSuccessor) {
@@ -149,9 +146,9 @@ func (p *parser) checkOriginal(stated *iso20022.Element, original *client.Operat
 	return nil
 }
 
-// isNamedByID reports whether the OrgnlUETR or the OrgnlClrSysRef in stated is the ID of candidate.
+// isNamedByID reports whether the OrgnlUETR or the OrgnlClrSysRef in stated identifies candidate.
 func isNamedByID(stated *iso20022.Element, candidate *client.Operation) bool {
-	return isID(stated.GetValue("OrgnlUETR"), candidate) || isID(stated.GetValue("OrgnlClrSysRef"), candidate)
+	return iso20022.IsUETROf(stated.GetValue("OrgnlUETR"), candidate.ID) || isID(stated.GetValue("OrgnlClrSysRef"), candidate)
 }
 
 func isID(text string, candidate *client.Operation) bool {
@@ -180,7 +177,7 @@ func (p *parser) isLinkable(candidate *client.Operation) bool {
 func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operation) bool {
 	// The search also finds an EndToEndId that has the form of the UETR.
 	uetr := source.Transaction.GetValue("OrgnlUETR")
-	if !p.isLinkable(candidate) || (uetr != "" && !isID(uetr, candidate)) {
+	if !p.isLinkable(candidate) || (uetr != "" && !iso20022.IsUETROf(uetr, candidate.ID)) {
 		return false
 	}
 	stated, actual := joinSections(source), joinSections(p.directory.describeTransfer(candidate).BuildPayment())

@@ -54,7 +54,7 @@ func findDefects(text string, options Options) *InvalidFileError {
 		return invalid
 	}
 	count := len(file.Payments)
-	plan := &Plan{file: file, history: make([]attempts, count), Results: make([]Result, count), requests: make([]client.TransferRequest, count)}
+	plan := &Plan{file: file, history: history{payments: make([]attempts, count)}, Results: make([]Result, count), requests: make([]client.TransferRequest, count)}
 	if plan.planPayments(0, count); plan.invalid.DefectCount > 0 {
 		return &plan.invalid
 	}
@@ -84,8 +84,7 @@ func TestDerivedIDIsStable(t *testing.T) {
 	const expected, expectedContentID = "dd6e3f33-74d1-46d9-981f-4521533e3017", "e2d9d0ab-392a-411e-b3a4-54f83b9b915f"
 	data := []byte(csvHeader + "usd,member-001,ada,1234.5,USD,Lön\n")
 	for _, reference := range []string{"lön 2030-01", " LO\u0308N\u00A0 2030-01\r", "\uFEFFLön 2030-01\u200B "} {
-		file, _ := parseFile(data, testNetwork, Options{Reference: reference}, nil)
-		if actual := file.deriveID(1, 0); actual != expected {
+		if actual := (referenceIDs{testNetwork, foldReference(reference)}).deriveRowID(1, 0); actual != expected {
 			t.Errorf("reference %q: expected ID %s, actual %s", reference, expected, actual)
 		}
 	}
@@ -100,6 +99,8 @@ func TestCSVIsReadAsWrittenOrRefused(t *testing.T) {
 	expectDefects(t, readFixture(t, "truncated-amount.csv"), "may be truncated")
 	expectDefects(t, readFixture(t, "equal-amount-first.csv"), `["beneficiary_name" "beneficiary_iban" "end_to_end_id"] are unknown`)
 	expectDefects(t, ","+csvHeader+"x,usd,77,a,1,USD,\n", `["column 1"] are unknown`)
+	expectDefects(t, csvHeader+plainRow+"Total,,,1,,\n", "row 3: creditor is missing; if this row is a total")
+	expectDefects(t, csvHeader+"usd,77,a,1.2E+04,USD,\n", "scientific notation")
 	multiline := strings.NewReplacer("creditor", "debit_account,creditor", "member-001", "usd,member-001").Replace(readFixture(t, "multiline-memo.csv"))
 	if actual := parseText(t, multiline).Payments[0].Transfer.Memo; actual != "line 1\nline 2\\" {
 		t.Errorf("expected a memo of two lines, actual %q", actual)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,21 +16,14 @@ import (
 
 const plainRow = "usd,member-001,usd,1,USD,\n"
 
-// planFirstPayment returns the plan of file's first payment in protocol version 2, with --retry-rejected.
+// planFirstPayment returns the plan of file's first payment with --retry-rejected.
 func planFirstPayment(file *File, earlier attempts) *Plan {
 	file.network = new(*file.network)
-	file.network.ProtocolVersion, file.options.RetriesRejected = protocol.Version2, true
+	file.network.ProtocolVersion, file.options.RetriesRejected = protocol.Version4, true
 	plan := &Plan{file: file, Results: []Result{file.newResult(0)}, requests: []client.TransferRequest{file.Payments[0].Transfer}}
-	plan.planPayment(0, earlier)
+	plan.history.payments = []attempts{earlier}
+	plan.planPayment(0)
 	return plan
-}
-
-// A creditor can refuse with any reason code.
-func TestRefusalWithAM04IsNoLackOfFunds(t *testing.T) {
-	rejection := &client.Operation{ID: "id", Status: client.StatusRejected, Reason: "AM04", Position: new(uint64(3))}
-	require.Equal(t, rejection.Position, planFirstPayment(parseText(t, csvHeader+plainRow), attempts{last: rejection, id: rejection.ID}).requests[0].RetryOf)
-	rejection.DecisionPosition = new(uint64(4))
-	require.Nil(t, planFirstPayment(parseText(t, csvHeader+plainRow), attempts{last: rejection, id: rejection.ID}).requests[0].RetryOf)
 }
 
 func TestExpiryBeyondTheMaximumLifetimeIsADefect(t *testing.T) {
@@ -43,7 +36,7 @@ func TestExpiryBeyondTheMaximumLifetimeIsADefect(t *testing.T) {
 
 func TestConflictOfAStatedIDWarnsAgainstANewID(t *testing.T) {
 	paid := &client.Operation{ID: "8a562c67-ca16-48ba-b074-65581be6f011", Status: client.StatusFinal}
-	plan := planFirstPayment(parseText(t, "id,"+csvHeader+paid.ID+","+plainRow), attempts{last: paid, id: paid.ID})
+	plan := planFirstPayment(parseText(t, "id,"+csvHeader+paid.ID+","+plainRow), attempts{last: paid, firstID: paid.ID})
 	require.ErrorContains(t, &plan.invalid, "only an additional payment needs a new ID")
 }
 
@@ -57,26 +50,37 @@ func TestUndecryptableMemoIsNotReportedAsChanged(t *testing.T) {
 				Type: "transfer", ID: "id", Status: client.StatusFinal, DebitAccount: row.DebitAccount, Creditor: row.Creditor, CreditAccount: row.CreditAccount,
 				Amount: row.Amount, Currency: row.Currency, IsMemoUnreadable: true, MemoDigest: digest,
 			}
-			require.ErrorContains(t, &planFirstPayment(file, attempts{last: paid, id: paid.ID}).invalid, expected)
+			require.ErrorContains(t, &planFirstPayment(file, attempts{last: paid, firstID: paid.ID}).invalid, expected)
 		}
 	}
 }
 
-type nodeWithPayments struct {
-	Node
-	paidIDs []string
+// nodeWithOperations serves only look-ups.
+type nodeWithOperations struct {
+	nodeWithNetwork
+	operations  []client.Operation
+	lookupCount atomic.Int64
 }
 
-func (n nodeWithPayments) GetTransfer(_ context.Context, _, id string, _ client.Options) (client.Operation, error) {
-	if slices.Contains(n.paidIDs, id) {
-		return client.Operation{ID: id, Status: client.StatusFinal}, nil
+func newPayment(id string) client.Operation {
+	return client.Operation{Type: "transfer", ID: id, Status: client.StatusFinal}
+}
+
+func (n *nodeWithOperations) GetTransfer(_ context.Context, _, id string, _ client.Options) (client.Operation, error) {
+	n.lookupCount.Add(1)
+	if index := slices.IndexFunc(n.operations, func(operation client.Operation) bool { return operation.ID == id }); index >= 0 {
+		return n.operations[index], nil
 	}
 	return client.Operation{}, &client.Problem{Status: http.StatusNotFound, Code: client.CodeNotFound, IsRetryable: true}
 }
 
-// Without labels, an interrupted run may have paid any later row, which a deletion moves to an unused ID.
-func TestShortenedFileFindsAPaymentFarBeyondItsEnd(t *testing.T) {
-	file := parseText(t, csvHeader+strings.Repeat(plainRow, firstStageLength+1))
-	_, err := file.loadHistory(t.Context(), nodeWithPayments{paidIDs: []string{file.deriveID(1, 0), file.deriveID(4*firstStageLength, 0)}})
-	require.ErrorContains(t, err, "belongs to a file with more")
+func (n *nodeWithOperations) FilterKnownIDs(ctx context.Context, ids []string) ([]string, error) {
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		_, err := n.GetTransfer(ctx, "", id, client.Options{})
+		return err != nil
+	}), nil
+}
+
+func (*nodeWithOperations) FindEqualPayments(context.Context, []client.TransferRequest) ([]client.EqualPayment, error) {
+	return nil, nil
 }

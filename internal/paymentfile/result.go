@@ -45,6 +45,7 @@ type Result struct {
 	Time          time.Time `json:"time,omitzero"`
 	Reason        string    `json:"reason,omitzero"`
 	ReasonDetail  string    `json:"reason_detail,omitzero"`
+	RetryID       string    `json:"retry_id,omitzero"`
 }
 
 func (f *File) newResult(index int) Result {
@@ -72,14 +73,7 @@ func (r *Result) appendDetail(detail string) {
 
 func (r *Result) setOperation(operation *client.Operation) {
 	r.ID, r.Status, r.Position, r.Time = operation.ID, operation.Status, operation.Position, cmp.Or(operation.DecisionTime, operation.Time)
-	r.Reason, r.ReasonDetail = operation.Reason, operation.ReasonDetail
-}
-
-// setAttempt reports what earlier runs sent.
-func (r *Result) setAttempt(earlier attempts) {
-	if r.setOperation(earlier.last); earlier.isRestored {
-		r.Position, r.Time = nil, time.Time{}
-	}
+	r.Reason, r.ReasonDetail, r.RetryID = operation.Reason, operation.ReasonDetail, operation.RetryID
 }
 
 // setResponse keeps a known state unless the response has a newer one. A refusal says nothing about an

@@ -27,7 +27,7 @@ func TestSupplementThatNoMemoHoldsEndsTheChecks(t *testing.T) {
 	file, invalid := parseFile(formatLongMessage(t, 200, "<SplmtryData>"+strings.Repeat("x", 40_000)+"</SplmtryData>"), testNetwork, Options{Reference: "17"}, nil)
 	require.Equal(t, maxDefectCount, invalid.DefectCount)
 	require.ErrorContains(t, invalid, "its largest element is SplmtryData")
-	require.Equal(t, 200, file.ordinalCount)
+	require.Len(t, file.derivedIndexes, 200)
 }
 
 func TestPlanningEndsAtTheStepAfterItsContext(t *testing.T) {

@@ -28,6 +28,10 @@ func (r *Reader) ParseAmount(cell string, currency protocol.Currency) (uint64, e
 	for _, unit := range [...]string{code, currencySymbols[code]} {
 		number = strings.TrimSpace(strings.TrimSuffix(strings.TrimPrefix(number, unit), unit))
 	}
+	if scientificNumber.MatchString(number) {
+		return 0, fmt.Errorf("%w: %.40q is in scientific notation, in which a spreadsheet drops digits; format the column as a plain number",
+			protocol.ErrInvalidAmount, cell)
+	}
 	separator, isAmbiguous := r.DecimalSeparator, false
 	if separator == 0 {
 		separator, isAmbiguous = inferDecimalSeparator(number)
@@ -49,6 +53,8 @@ func (r *Reader) ParseAmount(cell string, currency protocol.Currency) (uint64, e
 	}
 	return protocol.ParseAmount(whole+"."+fraction, currency.Exponent)
 }
+
+var scientificNumber = regexp.MustCompile(`^[0-9][0-9.,]*[eE][+-]?[0-9]+$`)
 
 func isDigits(text string) bool {
 	return !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })

@@ -9,10 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
+
+// submitWithoutSettleBy sends the first transaction of message as release 0.3.0 did, with its deadline only in the memo.
+func submitWithoutSettleBy(t *testing.T, debtor *client.Client, message string, options client.Options) {
+	parsed, transfer := must(iso20022.Parse([]byte(message))), newTransfer("10.00")
+	transfer.ID, transfer.Memo = parsed.Transactions[0].UETR, must(must(parsed.GetPayment(0)).EncodeMemo())
+	must(debtor.SubmitTransfer(t.Context(), transfer, options))
+}
 
 func TestAcceptanceDoesNotSettleAfterTheDeadlineOfItsMessage(t *testing.T) {
 	r, ctx := newMessageLedger(t), t.Context()
@@ -21,7 +29,7 @@ func TestAcceptanceDoesNotSettleAfterTheDeadlineOfItsMessage(t *testing.T) {
 	timing := deadline.Format("<IntrBkSttlmDt>2006-01-02</IntrBkSttlmDt><SttlmTmReq><RjctTm>15:04:05Z</RjctTm></SttlmTmReq><ChrgBr>")
 	var acceptances []client.AcceptanceRequest
 	for number := 1; number <= 2; number++ {
-		must(r.debtor.SubmitMessage(ctx, []byte(formatEditedTransfer(number, "<ChrgBr>", timing)), client.MessageOptions{}, client.Options{Wait: true, SkipDecisions: true}))
+		submitWithoutSettleBy(t, r.debtor, formatEditedTransfer(number, "<ChrgBr>", timing), client.Options{Wait: true, SkipDecisions: true})
 		must(r.creditor.GetTransfer(ctx, remitter, apitest.FormatUETR(number), client.Options{Wait: true, SkipDecisions: true}))
 		acceptances = append(acceptances, client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: apitest.FormatUETR(number)})
 	}
@@ -44,7 +52,7 @@ func TestClientSignedAcceptanceIsRefusedAfterTheDeadlineOfItsMessage(t *testing.
 	timing := deadline.Format("<XpryDtTm>2006-01-02T15:04:05Z</XpryDtTm></GrpHdr>")
 	var batches []client.SignedBatch
 	for number := 1; number <= 2; number++ {
-		must(r.debtor.SubmitMessage(ctx, []byte(strings.Replace(formatEditedTransfer(number), "</GrpHdr>", timing, 1)), client.MessageOptions{}, client.Options{Wait: true, SkipDecisions: true}))
+		submitWithoutSettleBy(t, r.debtor, strings.Replace(formatEditedTransfer(number), "</GrpHdr>", timing, 1), client.Options{Wait: true, SkipDecisions: true})
 		proof := must(r.creditor.GetOriginalProof(ctx, remitter, apitest.FormatUETR(number)))
 		signer := must(client.NewSigner(must(r.creditor.GetNetwork(ctx)), "member-001", ed25519.NewKeyFromSeed(seed[:])))
 		batches = append(batches, must(signer.SignAcceptance(client.AcceptanceRequest{ID: newRemittance().ID, OriginalDebtor: remitter, OriginalID: apitest.FormatUETR(number)}, proof)))

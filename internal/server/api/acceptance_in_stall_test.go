@@ -22,7 +22,7 @@ func TestClientSignedAcceptanceGetsARetryableRefusalIfOnlyTheClockHasPassedItsDe
 	ledger.Commit()
 	deadline := time.Now().Add(2 * time.Minute).Truncate(time.Second).UTC()
 	message := strings.Replace(formatTransferMessage(1), "</GrpHdr>", deadline.Format("<XpryDtTm>2006-01-02T15:04:05Z</XpryDtTm></GrpHdr>"), 1)
-	must(debtor.Client.SubmitMessage(ctx, []byte(message), client.MessageOptions{}, client.Options{}))
+	submitWithoutSettleBy(t, debtor.Client, message, client.Options{})
 	ledger.ExecuteBlock(1)
 	ledger.Commit()
 	proof := must(creditor.Client.GetOriginalProof(ctx, remitter, apitest.FormatUETR(1)))

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -40,11 +39,6 @@ func (n *localNode) convertError(err error) error {
 	return n.convertToProblem(err)
 }
 
-// GetStatus returns only the node's time, which is all that a plan reads.
-func (n *localNode) GetStatus(context.Context) (client.StatusReport, error) {
-	return client.StatusReport{Time: n.GetTime()}, nil
-}
-
 func (n *localNode) GetNetwork(context.Context) (client.Network, error) { return n.describeNetwork() }
 
 func (n *localNode) GetAccount(_ context.Context, member, name string) (client.Account, error) {
@@ -69,16 +63,6 @@ func (n *localNode) GetTransfer(ctx context.Context, debtor, id string, options 
 	return operation, n.convertError(err)
 }
 
-// ReadLedger returns only the member's entry at query.From, which is all that a plan reads. An expiry marker stands for its attempt.
-func (n *localNode) ReadLedger(_ context.Context, query client.LedgerQuery) (client.LedgerPage, error) {
-	entry, err := n.Store.ReadOwnEntry(query.From)
-	if err != nil {
-		return client.LedgerPage{}, n.convertError(err)
-	}
-	operation, err := n.describeCurrentState(outbox.NewEventState(entry), query.OmitMemos)
-	return client.LedgerPage{Entries: []client.Entry{{Operation: operation}}}, n.convertError(err)
-}
-
 // convertOptions limits the wait of options to that of the request.
 func (n *localNode) convertOptions(options client.Options) (waitOptions responseOptions) {
 	if options.Wait {
@@ -92,11 +76,6 @@ func (n *localNode) convertOptions(options client.Options) (waitOptions response
 
 // SearchTransfers needs only the scope submit to find a transfer by its ID, as a return does.
 func (n *localNode) SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error) {
-	return n.SearchFilteredTransfers(ctx, query, nil)
-}
-
-// SearchFilteredTransfers implements paymentfile.FilteringNode.
-func (n *localNode) SearchFilteredTransfers(ctx context.Context, query client.SearchQuery, filter paymentfile.PendingFilter) (client.SearchPage, error) {
 	id, isID := parseIDReference(query.Reference)
 	scopeErr := checkMemoScope(n.request, "a search by EndToEndId")
 	if scopeErr != nil && !isID {
@@ -106,7 +85,7 @@ func (n *localNode) SearchFilteredTransfers(ctx context.Context, query client.Se
 	if position, err := strconv.ParseUint(query.Cursor, 10, 63); err == nil { // The first page has none.
 		cursor = &position
 	}
-	page, err := n.readSearchPage(ctx, query, cursor, scopeErr != nil, filter)
+	page, err := n.readSearchPage(ctx, query, cursor, scopeErr != nil)
 	if scopeErr != nil { // An EndToEndId can have the form of an ID.
 		page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
 	}
@@ -125,10 +104,8 @@ func (n *localNode) SubmitOrderedTransfers(ctx context.Context, transfers []clie
 	return n.SubmitTransfers(ctx, transfers, options)
 }
 
-func (n *localNode) OpenAccount(ctx context.Context, account client.OpenAccountRequest, options client.Options) (client.Operation, error) {
-	return n.submitItem(ctx, options, func(int) (protocol.Operation, error) {
-		return n.buildOperation(protocol.KindOpenAccount, operationbuilder.Fields{ID: account.ID, CreditAccount: account.Account, Currency: account.Currency, ExpiresAt: account.ExpiresAt})
-	})
+func (n *localNode) CancelOperation(ctx context.Context, request client.CancellationRequest, options client.Options) (client.Operation, error) {
+	return n.submitItem(ctx, options, func(int) (protocol.Operation, error) { return n.buildCancellation(&request) })
 }
 
 func (n *localNode) ReturnTransfer(ctx context.Context, request client.ReturnRequest, options client.Options) (client.Operation, error) {

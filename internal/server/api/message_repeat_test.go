@@ -3,6 +3,7 @@ package api_test
 import (
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,28 @@ func TestStalledNodeReportsNoRejectionThatARetryMayHaveFollowed(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status)
 }
 
+func TestRepeatOfARetryMakesNoFurtherAttempt(t *testing.T) {
+	for name, message := range map[string]string{
+		"closed account": uetrPattern.ReplaceAllString(formatTransferMessage(1), ""), "lack of funds": strings.Replace(formatTransferMessage(1), "10.00", "2000000", 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newMessageLedger(t)
+			if name == "closed account" {
+				r.setPolicy(client.IncomingClosed)
+			}
+			for _, request := range []struct {
+				query, messageID string
+				attemptCount     int
+			}{{"", "M1", 1}, {"&retry_rejected=true", "M1", 2}, {"&retry_rejected=true", "M1", 2}, {"&retry_rejected=true", "M2", 3}, {"&retry_rejected=true", "M2", 3}} {
+				_, report := postMessage(r.Nodes[0], "reference=17&wait=final"+request.query, strings.Replace(message, "M1", request.messageID, 1))
+				require.Contains(t, report, "<TxSts>RJCT")
+				entries := must(r.debtor.ReadLedger(t.Context(), client.LedgerQuery{})).Entries
+				require.Len(t, slices.DeleteFunc(entries, func(entry client.Entry) bool { return entry.Type != "transfer" }), request.attemptCount, "%+v", request)
+			}
+		})
+	}
+}
+
 func TestPassedDeadlineRefusesOnlyItsUnsentTransaction(t *testing.T) {
 	r := newMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
@@ -79,7 +102,7 @@ func TestNodeDoesNotGuessTheTimeZoneOfADeadline(t *testing.T) {
 	r.expectReport(r.debtor, formatMessage("-12:00", west.Add(10*time.Minute)), "ACSC: ACSC/")
 }
 
-func TestReferenceRefusesOnlyItsOwnTransactionsWithAddedUETRs(t *testing.T) {
+func TestReferenceWithPaidDerivedIDsServesNoOtherMessage(t *testing.T) {
 	r := newMessageLedger(t)
 	for _, request := range []struct {
 		message        string
@@ -87,12 +110,12 @@ func TestReferenceRefusesOnlyItsOwnTransactionsWithAddedUETRs(t *testing.T) {
 	}{
 		{uetrPattern.ReplaceAllString(formatTransferMessage(2), ""), http.StatusOK},
 		{apitest.FormatTransferMessage(apitest.FormatCreditTransfer(2)), http.StatusUnprocessableEntity},
-		{apitest.FormatTransferMessage(apitest.FormatCreditTransfer(3)), http.StatusOK},
+		{apitest.FormatTransferMessage(apitest.FormatCreditTransfer(3)), http.StatusUnprocessableEntity},
 	} {
 		status, body := postMessage(r.Nodes[0], "reference=17&wait=final", request.message)
 		require.Equal(t, request.expectedStatus, status, body)
 	}
-	r.assertBalance(remitter, "999970.00", "0.00")
+	r.assertBalance(remitter, "999980.00", "0.00")
 }
 
 func TestRepeatOnAnotherDayHasTheTimesOfTheFirstRequest(t *testing.T) {

@@ -27,9 +27,9 @@ const messageMemoryFactor = 6
 var xmlContentType = []string{"application/xml"}
 
 // flagReplacer names the query parameters in the errors of paymentfile, which name the flags of transfer --file.
-var flagReplacer = strings.NewReplacer("--reference", "?reference", "--not-sent-before ", "?not_sent_before=",
+var flagReplacer = strings.NewReplacer("--reference", "?reference", "--cancel", "POST /v1/file-cancellations",
 	"--retry-rejected", "?retry_rejected=true", "--ignore-settlement-date", "?ignore_settlement_date=true",
-	"--allow-similar-reference", "?allow_similar_reference=true", "--assume-unchanged", "?assume_unchanged=true", ":\n ", ":", "\n ", ";")
+	"--allow-equal-payments", "?allow_equal_payments=true", ":\n ", ":", "\n ", ";")
 
 func (s *server) listMessageRoutes() []route {
 	return []route{
@@ -39,12 +39,12 @@ func (s *server) listMessageRoutes() []route {
 				{"debit_account", huma.TypeString, "For the transactions without DbtrAgtAcct; the currency in lower case by default."},
 				{"credit_account", huma.TypeString, "For the transactions without CdtrAgtAcct; the currency in lower case by default."},
 				{"expires_at", huma.TypeString, "The last ledger time at which a transaction can execute, in RFC 3339."},
-				{"not_sent_before", huma.TypeString, "States that no transaction was sent before this time, for a node that lacks older history."},
-				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired, and the rejected ones of a pacs.008 that lacked funds or have no UETR. A further retry needs a new MsgId."},
+				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired or were rejected. A further retry needs a new MsgId."},
 				{"ignore_settlement_date", huma.TypeBoolean, "Also settles now the transactions whose settlement date is in the future."},
-				{"allow_similar_reference", huma.TypeBoolean, "Sends a new message although a recent one with the same first transaction has a reference that is one typing error away."},
-				{"assume_unchanged", huma.TypeBoolean, "States that no earlier request had the transactions in another order, for a node that cannot tell what is in transit."},
+				{"allow_equal_payments", huma.TypeBoolean, "States that transactions equal to recently paid ones are new payments."},
 			}, slices.DeleteFunc(slices.Clone(responseParameters), func(parameter queryParameter) bool { return parameter == omitMemosParameter })...)},
+		{id: "cancelFile", method: http.MethodPost, path: "/v1/file-cancellations", summary: "Stop the unfinished payments of a reference",
+			handle: s.cancelFile, scope: client.ScopeSubmit, request: client.FileCancellationRequest{}, response: client.Results{}},
 		{id: "searchTransfers", method: http.MethodGet, path: "/v1/transfers/search", summary: "Find this member's transfers by a reference",
 			handle: s.searchTransfers, requiredParameter: "reference", scope: client.ScopeRead, class: classHistory, response: client.SearchPage{}, parameters: []queryParameter{
 				{"reference", huma.TypeString, "An EndToEndId, a UETR or other ID, or the ClrSysRef of a pacs.002."},
@@ -59,9 +59,9 @@ func parseMessageOptions(request *http.Request) (paymentfile.Options, error) {
 	query := newQueryParser(request)
 	options := paymentfile.Options{
 		Reference: query.Get("reference"), DebitAccount: query.Get("debit_account"), CreditAccount: query.Get("credit_account"),
-		ExpiresAt: query.parseTime("expires_at"), NotSentBefore: query.parseTime("not_sent_before"),
+		ExpiresAt:       query.parseTime("expires_at"),
 		RetriesRejected: query.parseBool("retry_rejected"), IgnoresSettlementDate: query.parseBool("ignore_settlement_date"),
-		AllowsSimilarReference: query.parseBool("allow_similar_reference"), AssumesUnchanged: query.parseBool("assume_unchanged"),
+		AllowsEqualPayments:   query.parseBool("allow_equal_payments"),
 		RetriesOncePerMessage: true, OmitsEarlierContent: !getToken(request).HasScope(client.ScopeRead),
 	}
 	return options, query.err
@@ -95,17 +95,20 @@ func (s *server) submitMessage(writer http.ResponseWriter, request *http.Request
 	memory := memoryReservation{budget: s.budget}
 	defer memory.setSize(0)
 	node := &localNode{server: s, request: request}
-	plan, err := node.planMessage(data, options, &memory)
+	planCtx, release := newRevocableContext(request)
+	defer release() // Plan.Send can build the plan again.
+	plan, err := node.planMessage(planCtx, data, options, &memory)
 	if invalid, isInvalid := errors.AsType[*paymentfile.InvalidFileError](err); isInvalid && invalid.IsRejected() {
 		return s.writeReport(writer, http.StatusOK, invalid.WriteReport)
-	} else if errors.Is(err, paymentfile.ErrMissingHistory) && s.Submissions.CanRecoverHistory() {
-		return fmt.Errorf("nothing was sent: %w", outbox.ErrHistoryGap)
 	} else if err != nil {
-		return describePlanError(err)
+		return s.describePlanError(err)
 	}
 	// Even without wait, a transaction can depend on the outcome of earlier ones.
 	node.deadline, node.waitsForDecisions = time.Now().Add(cmp.Or(waitOptions.waitTimeout, defaultWaitTimeout)), !waitOptions.waitDeadline.IsZero()
 	sendErr := plan.Send(request.Context(), waitOptions.waitTimeout > 0, func(int) {})
+	if errors.As(sendErr, new(paymentfile.ReplanError)) {
+		return s.describePlanError(sendErr)
+	}
 	status, err := s.checkMessageResults(plan.Results, node.refusal.Load(), sendErr)
 	if err != nil {
 		return err
@@ -113,10 +116,23 @@ func (s *server) submitMessage(writer http.ResponseWriter, request *http.Request
 	return s.writeReport(writer, status, plan.WriteReport)
 }
 
+func (s *server) cancelFile(writer http.ResponseWriter, request *http.Request) error {
+	var body client.FileCancellationRequest
+	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
+		return err
+	}
+	node := &localNode{server: s, request: request, deadline: time.Now().Add(defaultWaitTimeout)}
+	results, err := paymentfile.CancelPayments(request.Context(), node, nil, paymentfile.Options{Reference: body.Reference})
+	if errors.Is(err, errWaitEnded) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
+	} else if err != nil {
+		return s.describePlanError(err)
+	}
+	return writeJSON(writer, http.StatusOK, &client.Results{Results: results})
+}
+
 // planMessage gives a large message the memory limit of a bulk request and the CPU share of a history read.
-func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory *memoryReservation) (plan *paymentfile.Plan, err error) {
-	ctx, release := newRevocableContext(n.request)
-	defer release()
+func (n *localNode) planMessage(ctx context.Context, data []byte, options paymentfile.Options, memory *memoryReservation) (plan *paymentfile.Plan, err error) {
 	limitBytes := int64(smallBodyMemoryLimitBytes)
 	if len(data) > maxOperationBodyBytes {
 		limitBytes = largeBodyMemoryLimitBytes
@@ -135,8 +151,10 @@ func (n *localNode) planMessage(data []byte, options paymentfile.Options, memory
 	return plan, nil
 }
 
-func describePlanError(err error) error {
-	if errors.Is(err, paymentfile.ErrNotCurrent) {
+func (s *server) describePlanError(err error) error {
+	if errors.Is(err, paymentfile.ErrMissingHistory) && s.Submissions.CanRecoverHistory() {
+		return fmt.Errorf("nothing was sent: %w", outbox.ErrHistoryGap)
+	} else if errors.Is(err, paymentfile.ErrNotCurrent) || errors.Is(err, paymentfile.ErrNeedsVersion4) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%s", flagReplacer.Replace(err.Error()))
 	} else if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
 		return problem
@@ -148,7 +166,9 @@ func describePlanError(err error) error {
 	if !isInvalid {
 		return problem
 	}
-	if invalid.Defects[0].Reason == "AM05" {
+	if invalid.HasEqualPayment {
+		problem = newProblem(http.StatusConflict, client.CodeEqualPayment, "%s", problem.Detail)
+	} else if invalid.Defects[0].Reason == "AM05" {
 		problem = newProblem(http.StatusConflict, client.CodeIDConflict, "%s", problem.Detail)
 	}
 	return withReason(invalid.Defects[0].Reason, problem)

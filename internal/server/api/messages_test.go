@@ -172,7 +172,9 @@ func TestMessageThatCannotBeHonoredSendsNothing(t *testing.T) {
 	} {
 		r.expectReport(test.node, strings.Replace(test.message, test.old, test.replacement, 1), test.expected)
 	}
-	assertEqual(t, "ledger size", 1, must(r.debtor.GetStatus(t.Context())).Checkpoint.LedgerSize)
+	for _, entry := range must(r.debtor.ReadLedger(t.Context(), client.LedgerQuery{From: 1})).Entries {
+		assertEqual(t, "type of a later entry", "note", entry.Type)
+	}
 }
 
 func TestReturnOfAUETRThatTwoDebtorsUsedNeedsTheDebtor(t *testing.T) {
@@ -234,4 +236,21 @@ func TestTransferMessageNeverContradictsTheLedger(t *testing.T) {
 		message, err := r.creditor.GetTransferMessage(t.Context(), "member-002", transfer.ID)
 		assertContains(t, fmt.Sprint(string(message), err), test.expected)
 	}
+}
+
+func TestExpiredReturnIsPaidOnlyByARetry(t *testing.T) {
+	r := newMessageLedger(t)
+	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
+	message := apitest.FormatReturnMessage(apitest.FormatReturn("R1", 1, "4.00"))
+	submitReturn := func(options client.MessageOptions) string {
+		return must(r.creditor.SubmitMessage(t.Context(), []byte(message), options, untilTerminal)).GroupStatus
+	}
+	r.AdvanceTime(8 * time.Second)
+	assertEqual(t, "status after the expiry", "RJCT", submitReturn(client.MessageOptions{ExpiresAt: time.Now().Add(5 * time.Second)}))
+	r.expectReport(r.creditor, message, "RJCT: RJCT/AB03")
+	for range 2 {
+		assertEqual(t, "status after a retry", "ACSC", submitReturn(client.MessageOptions{RetriesRejected: true}))
+	}
+	r.AdvanceTime(0)
+	r.assertBalance(remitter, "999994.00", "0.00")
 }

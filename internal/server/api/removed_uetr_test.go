@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -27,8 +29,8 @@ func TestPaidMessageWithRemovedUETRsSendsNothing(t *testing.T) {
 		"after new payments": removeUETRs(apitest.FormatTransferMessage(apitest.FormatCreditTransfer(3), apitest.FormatCreditTransfer(2))),
 	} {
 		status, body := postMessage(r.Nodes[0], "reference=17&wait=final", message)
-		require.Equal(t, http.StatusUnprocessableEntity, status, "%s: %s", name, body)
-		require.Contains(t, body, "restore the UETR", name)
+		require.Equal(t, http.StatusConflict, status, "%s: %s", name, body)
+		require.Contains(t, body, "it equals payment", name)
 	}
 	r.assertBalance(remitter, "999980.00", "0.00")
 }
@@ -39,10 +41,10 @@ func TestNewTransactionWithoutAUETRIsPaid(t *testing.T) {
 	for _, request := range []struct{ query, message string }{
 		{"", apitest.FormatTransferMessage(paid, unfunded)},
 		{"reference=replacement", apitest.FormatTransferMessage(removeUETRs(unfunded))},
-		{"reference=other-content", apitest.FormatTransferMessage(strings.Replace(removeUETRs(paid), "Salary", "Bonus", 1))},
-		{"reference=next-month", apitest.FormatTransferMessage(strings.Replace(removeUETRs(paid), "Salary", "Bonus", 1))},
-		{"reference=beside-original", apitest.FormatTransferMessage(paid, removeUETRs(paid))},
-		{"reference=confirmed&allow_similar_reference=true", apitest.FormatTransferMessage(removeUETRs(paid))},
+		{"reference=other-content", apitest.FormatTransferMessage(strings.Replace(removeUETRs(paid), "Ada Berg", "Bo Berg", 1))},
+		{"reference=next-month", apitest.FormatTransferMessage(strings.Replace(removeUETRs(paid), "E2E-1", "E2E-4", 1))},
+		{"reference=beside-original&allow_equal_payments=true", apitest.FormatTransferMessage(paid, removeUETRs(paid))},
+		{"reference=confirmed&allow_equal_payments=true", apitest.FormatTransferMessage(removeUETRs(paid))},
 		{"reference=confirmed", apitest.FormatTransferMessage(removeUETRs(paid))}, // A repeat, which pays nothing.
 	} {
 		status, body := postMessage(r.Nodes[0], request.query+"&wait=final", request.message)
@@ -59,8 +61,8 @@ func expectMessageStatus(t *testing.T, node *apitest.Node, query, message string
 	t.Helper()
 	status, body := postMessage(node, query, message)
 	require.Equal(t, expectedStatus, status, "%s: %s", query, body)
-	if expectedStatus == http.StatusUnprocessableEntity {
-		require.Contains(t, body, "restore the UETR")
+	if expectedStatus == http.StatusConflict {
+		require.Contains(t, body, "it equals payment")
 	}
 }
 
@@ -75,7 +77,7 @@ func TestRetryDoesNotPayATransactionWithARemovedUETR(t *testing.T) {
 	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1), unfunded)
 	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", message, http.StatusOK)
 	const retryQuery = "reference=17&wait=final&retry_rejected=true"
-	expectMessageStatus(t, r.Nodes[0], retryQuery, removeUETRs(message), http.StatusUnprocessableEntity)
+	expectMessageStatus(t, r.Nodes[0], retryQuery, removeUETRs(message), http.StatusConflict)
 	expectMessageStatus(t, r.Nodes[0], retryQuery, strings.Replace(message, "2000000.00", "20.00", 1), http.StatusOK)
 	r.assertBalance(remitter, "999970.00", "0.00")
 }
@@ -85,43 +87,43 @@ func TestStatedUETRDoesNotHideAnEqualTransactionWithARemovedOne(t *testing.T) {
 	first, second := formatEqualTransaction(1), formatEqualTransaction(2)
 	expectMessageStatus(t, r.Nodes[0], "wait=final", apitest.FormatTransferMessage(first, second), http.StatusOK)
 	for _, stated := range []string{first, second} {
-		expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", apitest.FormatTransferMessage(stated, removeUETRs(first)), http.StatusUnprocessableEntity)
+		expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", apitest.FormatTransferMessage(stated, removeUETRs(first)), http.StatusConflict)
 	}
 	r.assertBalance(remitter, "999980.00", "0.00")
 }
 
 func TestRemovedUETRIsDetectedInAFormat1Memo(t *testing.T) {
-	r := newMessageLedger(t)
+	fixture := protocoltest.NewVersion3Fixture(4, 4, 4)
+	members := fixture.Genesis.Configuration.Members
+	members[0].BIC, members[1].BIC = apitest.DebtorBIC, apitest.CreditorBIC
+	r := apitest.NewLedgerFrom(t, 1, fixture)
+	r.StartFinalizing()
 	message := removeUETRs(formatTransferMessage(1))
 	originalMessage := message + "\n"
 	earlier := newTransfer("10.00")
 	earlier.Memo = fmt.Sprintf(`{"format_version":1,"message":"pacs.008.001.08","message_id":"M1","file_sha256":"%x","payment":{"end_to_end_id":"E2E-1"}}`,
 		sha256.Sum256([]byte(originalMessage)))
-	r.expectState(client.StatusFinal, "")(r.debtor.SubmitTransfer(t.Context(), earlier, untilTerminal))
-	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", message, http.StatusUnprocessableEntity)
-	for reference, newMessage := range map[string]string{
-		"same-file":     originalMessage,
-		"other-message": strings.Replace(message, ">M1<", ">M2<", 1),
-		"other-amount":  strings.Replace(message, "10.00", "20.00", 1),
-		"other-date":    strings.Replace(message, "<ChrgBr>", "<IntrBkSttlmDt>2020-01-25</IntrBkSttlmDt><ChrgBr>", 1),
-	} {
-		expectMessageStatus(t, r.Nodes[0], "wait=final&reference="+reference, newMessage, http.StatusOK)
-	}
-	r.assertBalance(remitter, "999940.00", "0.00")
+	must(r.Nodes[0].Client.SubmitTransfer(t.Context(), earlier, untilTerminal))
+	r.CommitActivation(protocol.Version4)
+	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", message, http.StatusConflict)
+	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", originalMessage, http.StatusConflict)
+	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", strings.Replace(message, "10.00", "20.00", 1), http.StatusOK)
 }
 
-func TestManyPendingTransfersWithOneEndToEndIDRefuseOnlyARemovedUETR(t *testing.T) {
-	node := apitest.NewMessageLedger(t, 3).Nodes[0]
-	transactions := []string{strings.Replace(formatEqualTransaction(1), "Salary", "Bonus", 1)}
-	for number := 2; number <= 150; number++ {
-		transactions = append(transactions, formatEqualTransaction(number))
-	}
-	expectMessageStatus(t, node, "", apitest.FormatTransferMessage(transactions...), http.StatusAccepted)
-	for _, transaction := range transactions[:2] {
-		expectMessageStatus(t, node, "reference=17", apitest.FormatTransferMessage(removeUETRs(transaction)), http.StatusUnprocessableEntity)
-	}
-	newTransaction := removeUETRs(strings.Replace(transactions[0], "Bonus", "Refund", 1))
-	expectMessageStatus(t, node, "reference=17", apitest.FormatTransferMessage(newTransaction), http.StatusAccepted)
+func TestPendingMessageWithARemovedUETRIsPaidOnce(t *testing.T) {
+	ledger := newSecondaryMessageLedger(t)
+	expectMessageStatus(t, ledger.Nodes[0], "", formatTransferMessage(1), http.StatusAccepted)
+	ledger.StartFinalizing()
+	_, body := postMessage(ledger.Nodes[1], "reference=17&wait=final", removeUETRs(formatTransferMessage(1)))
+	require.Contains(t, body, "AM05")
+}
+
+func TestDamagedMessageIsNotRejectedAsAGroupIfItWasPaidWithUETRs(t *testing.T) {
+	r := newMessageLedger(t)
+	damaged := removeUETRs(strings.Replace(formatTransferMessage(1), "CLRG", "COVE", 1))
+	expectMessageStatus(t, r.Nodes[0], "reference=17", damaged, http.StatusOK)
+	expectMessageStatus(t, r.Nodes[0], "wait=final", formatTransferMessage(1), http.StatusOK)
+	expectMessageStatus(t, r.Nodes[0], "reference=17", damaged, http.StatusUnprocessableEntity)
 }
 
 func TestRemovedUETRIsDetectedBehindManyRejectedTransactions(t *testing.T) {
@@ -139,9 +141,9 @@ func TestRemovedUETRIsDetectedBehindManyRejectedTransactions(t *testing.T) {
 			}
 			// The last rows move the paid transaction off a short first page of its search.
 			message := apitest.FormatTransferMessage(append(transactions, paid, formatUnfunded(1), formatUnfunded(1), formatUnfunded(1))...)
-			expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", removeUETRs(message), http.StatusUnprocessableEntity)
+			expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", removeUETRs(message), http.StatusConflict)
 			expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", message, http.StatusOK)
-			expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final&retry_rejected=true", removeUETRs(message), http.StatusUnprocessableEntity)
+			expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final&retry_rejected=true", removeUETRs(message), http.StatusConflict)
 			r.assertBalance(remitter, "999990.00", "0.00")
 		})
 	}
@@ -155,5 +157,5 @@ func TestRemovedUETRIsDetectedAmongManyPaidTransactionsWithItsEndToEndID(t *test
 	}
 	expectMessageStatus(t, r.Nodes[0], "wait=final", apitest.FormatTransferMessage(transactions...), http.StatusOK)
 	transactions[0] = removeUETRs(transactions[0])
-	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", apitest.FormatTransferMessage(transactions...), http.StatusUnprocessableEntity)
+	expectMessageStatus(t, r.Nodes[0], "reference=17&wait=final", apitest.FormatTransferMessage(transactions...), http.StatusConflict)
 }

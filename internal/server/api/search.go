@@ -13,7 +13,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
@@ -116,7 +115,7 @@ func (s *server) searchTransfers(writer http.ResponseWriter, request *http.Reque
 		return scopeErr
 	}
 	return s.writePage(writer, request, query.Limit, func(bool) (any, error) {
-		page, err := s.readSearchPage(request.Context(), query, cursor, omitMemos, nil)
+		page, err := s.readSearchPage(request.Context(), query, cursor, omitMemos)
 		if scopeErr != nil { // An EndToEndId can have the form of an ID.
 			page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return !iso20022.IsUETROf(id.String(), transfer.ID) })
 		}
@@ -133,7 +132,7 @@ func checkMemoScope(request *http.Request, feature string) error {
 }
 
 // readSearchPage examines at most query.Limit entries, so a page for one debtor can be short and have a next one.
-func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, cursor *uint64, omitMemos bool, filter paymentfile.PendingFilter) (page client.SearchPage, err error) {
+func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, cursor *uint64, omitMemos bool) (page client.SearchPage, err error) {
 	isCurrent, err := s.checkSynced()
 	debtor := s.Self
 	if err == nil && query.Debtor != "" {
@@ -146,7 +145,7 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		return page, err
 	}
 	// The index has only final entries. The outbox is read first, so that an operation which becomes final meanwhile is found.
-	unindexed, err := s.findUnindexedStates(query.Reference, debtor, filter)
+	unindexed, err := s.findUnindexedStates(query.Reference, debtor)
 	if err != nil {
 		return page, err
 	}
@@ -187,7 +186,7 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 	page.Transfers, err = s.describePage(states, omitMemos, query.Limit > 1)
 	if err == nil && len(page.Transfers) < len(states) {
 		query.Limit = max(1, min(len(page.Transfers)-len(unindexed), query.Limit-1))
-		return s.readSearchPage(ctx, query, cursor, omitMemos, filter)
+		return s.readSearchPage(ctx, query, cursor, omitMemos)
 	}
 	return page, err
 }

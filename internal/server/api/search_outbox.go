@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
@@ -26,22 +25,19 @@ type outboxReferences struct {
 	mutex sync.Mutex
 	// pendingByHash has the hash of the encrypted memo as its key, since a pending operation may lack its own.
 	pendingByHash map[uint64]string
-	// contentKeysByHash has the paymentfile.ComputeContentKey of those memos that a filter has examined.
-	contentKeysByHash map[uint64]string
-	hashSeed          maphash.Seed
+	hashSeed      maphash.Seed
 	// expiredIDs has the expiries of protocol version 1 up to lastExpirySequence, since their markers hold no attempt.
 	expiredIDs         map[string][]protocol.OperationID
 	lastExpirySequence uint64
 }
 
 // listOutboxIDs returns the IDs of the own transfers with the normalized reference that the index lacks, pending ones first.
-// If filter is not nil, it selects up to maxOutboxMatchCount pending ones, so their number causes no refusal.
-func (s *server) listOutboxIDs(reference string, filter paymentfile.PendingFilter) (ids []protocol.OperationID, _ error) {
+func (s *server) listOutboxIDs(reference string) (ids []protocol.OperationID, _ error) {
 	cache, pending := &s.outboxReferences, s.Submissions.ListPendingTransfers()
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if cache.pendingByHash == nil || len(cache.pendingByHash) > 2*len(pending) {
-		cache.pendingByHash, cache.contentKeysByHash, cache.hashSeed = map[uint64]string{}, map[uint64]string{}, maphash.MakeSeed()
+		cache.pendingByHash, cache.hashSeed = map[uint64]string{}, maphash.MakeSeed()
 	}
 	for _, transfer := range pending {
 		memoHash := maphash.Bytes(cache.hashSeed, transfer.Memo)
@@ -50,10 +46,7 @@ func (s *server) listOutboxIDs(reference string, filter paymentfile.PendingFilte
 			actual = readEndToEndReference(s.Keyring, transfer)
 			cache.pendingByHash[memoHash] = actual
 		}
-		if actual != reference {
-			continue
-		}
-		if filter == nil || (len(ids) < maxOutboxMatchCount && filter(transfer.ID.String(), s.getContentKey(cache, memoHash, transfer))) {
+		if actual == reference {
 			ids = append(ids, transfer.ID)
 		}
 	}
@@ -65,17 +58,6 @@ func (s *server) listOutboxIDs(reference string, filter paymentfile.PendingFilte
 		return nil, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
 	}
 	return append(ids, cache.expiredIDs[reference]...), nil
-}
-
-// getContentKey returns the paymentfile.ComputeContentKey of the memo of transfer. The caller holds cache.mutex.
-func (s *server) getContentKey(cache *outboxReferences, memoHash uint64, transfer *protocol.Operation) string {
-	contentKey, isCached := cache.contentKeysByHash[memoHash]
-	if !isCached {
-		plaintext, _ := s.Keyring.Open(transfer) // An unreadable memo has no key.
-		contentKey = paymentfile.ComputeContentKey(string(plaintext))
-		cache.contentKeysByHash[memoHash] = contentKey
-	}
-	return contentKey
 }
 
 // cacheVersion1Expiries reads the expiries that cache lacks, up to the first one after the activation of version 2.
@@ -97,7 +79,7 @@ func (s *server) cacheVersion1Expiries(cache *outboxReferences) error {
 }
 
 // findUnindexedStates returns the pending, tentative and expired operations of debtor that reference names, unless the index has them.
-func (s *server) findUnindexedStates(reference string, debtor protocol.MemberIndex, filter paymentfile.PendingFilter) (states []outbox.State, _ error) {
+func (s *server) findUnindexedStates(reference string, debtor protocol.MemberIndex) (states []outbox.State, _ error) {
 	var ids []protocol.OperationID
 	statedID, isID := parseIDReference(reference)
 	if isID {
@@ -105,7 +87,7 @@ func (s *server) findUnindexedStates(reference string, debtor protocol.MemberInd
 	}
 	reference = normalizeReference(reference)
 	if debtor == s.Self {
-		outboxIDs, err := s.listOutboxIDs(reference, filter)
+		outboxIDs, err := s.listOutboxIDs(reference)
 		if err != nil {
 			return nil, err
 		}

@@ -27,7 +27,8 @@ func (s *server) beginSignedSubmission(request *http.Request, operations []proto
 	if errors.Is(tokenErr, tokenstore.ErrRevocationUnknown) && s.isOnlyNode() && !slices.ContainsFunc(operations, isNoDecision) {
 		tokenErr = nil // No other node could decide, and every incoming payment would time out.
 	}
-	submitOptions := outbox.SubmitOptions{Refusal: cmp.Or(refusal, tokenErr), LimitDefaultExpiry: s.limitDefaultExpiry}
+	refusal = cmp.Or(refusal, tokenErr, checkSegmentLabels(s.Network.GetCurrentEpoch(), operations))
+	submitOptions := outbox.SubmitOptions{Refusal: refusal, LimitDefaultExpiry: s.limitDefaultExpiry}
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
 	}

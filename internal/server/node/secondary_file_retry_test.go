@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/google/uuid"
@@ -19,7 +18,7 @@ func TestOtherNodeOfTheMemberReportsNoRejectionOfARowThatAFileHasRetried(t *test
 	for _, nodes := range [][2]*testNode{{primary, secondary}, {secondary, primary}} {
 		accepting, other, options := nodes[0], nodes[1], paymentfile.Options{Reference: uuid.NewString()}
 		planFile := func(node *testNode, amount string, options paymentfile.Options) (*paymentfile.Plan, error) {
-			return paymentfile.NewPlan(t.Context(), node.Client, []byte("debit_account,creditor,credit_account,amount,currency\nusd,member-001,usd,"+amount+",USD\n"), options)
+			return paymentfile.NewPlan(t.Context(), node.Client, []byte("debit_account,creditor,credit_account,amount,currency,memo\nusd,member-001,usd,"+amount+",USD,"+options.Reference+"\n"), options)
 		}
 		sendFile := func(amount string, shouldWait bool, options paymentfile.Options) paymentfile.Result {
 			plan, err := planFile(accepting, amount, options)
@@ -31,13 +30,14 @@ func TestOtherNodeOfTheMemberReportsNoRejectionOfARowThatAFileHasRetried(t *test
 		require.Equal(t, client.StatusRejected, rejection.Status)
 		_, err := other.GetTransfer(t.Context(), "member-000", rejection.ID, client.Options{Wait: true})
 		require.NoError(t, err)
-		retry := sendFile("1.00", false, paymentfile.Options{Reference: options.Reference, RetriesRejected: true})
+		sendFile("1.00", false, paymentfile.Options{Reference: options.Reference, RetriesRejected: true})
 
-		plan, err := planFile(other, "1.00", options)
-		if err != nil {
-			require.True(t, client.HasCode(err, client.CodeUnavailable) || errors.Is(err, paymentfile.ErrNotCurrent), "error %v", err)
+		// A node that has the retry refuses the original row. Any other plans it as rejected, and finds the retry after its barrier.
+		if plan, err := planFile(other, "2000000.00", options); err != nil {
+			require.ErrorContains(t, err, "another amount")
 		} else {
-			require.Equal(t, retry.ID, plan.Results[0].ID, "status %s", plan.Results[0].Status)
+			require.NoError(t, plan.Send(t.Context(), false, func(int) {}))
+			require.Contains(t, plan.Results[0].ReasonDetail, "another amount", "status %s", plan.Results[0].Status)
 		}
 	}
 }

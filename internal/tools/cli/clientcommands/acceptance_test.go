@@ -44,10 +44,10 @@ func TestCommandsDecideRecallAndReturn(t *testing.T) {
 	expectError(t, "transfer list --type issue", "type")
 	expectOutput(t, "transfer show"+original, "final", "60.00", "at position 2")
 
-	// Undecided rows delay no later stage of a file.
+	// Undecided rows delay no later row of a file.
 	selectNode(0)
 	file := newFileCommand(t, "debit_account,creditor,credit_account,amount,currency\n"+strings.Repeat("usd,member-001,usd,1,USD\n", 128)+"usd,member-002,usd,1,USD\n")
-	expectOutput(t, file+" --no-wait", "reserved member-001/usd", "member-002/usd")
+	expectOutput(t, file+" --no-wait", "member-001/usd", "member-002/usd")
 }
 
 func TestCommandsDecideSeveralTransfersByBIC(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
@@ -33,7 +34,7 @@ func startLimitingProxy(t *testing.T, node *apitest.Node) *atomic.Int64 {
 			http.Error(writer, "<html>413 Request Entity Too Large</html>", http.StatusRequestEntityTooLarge)
 			return
 		}
-		if !request.URL.Query().Has("wait") {
+		if request.URL.Path == "/v1/transfers/bulk" && !request.URL.Query().Has("wait") {
 			submittedCount.Add(int64(bytes.Count(body, []byte(`"id"`))))
 		}
 		request.Body = io.NopCloser(bytes.NewReader(body))
@@ -67,14 +68,15 @@ func TestDependentRequestWaitsForTheEarlierOne(t *testing.T) {
 	}
 }
 
-func TestStageWaitsForTheLastRowOfTheEarlierOne(t *testing.T) {
+func TestRowsWaitForTheirManifestAlsoIfThatExpires(t *testing.T) {
 	ledger := startLedger(t, 1)
 	submittedCount := startLimitingProxy(t, ledger.Nodes[0])
 	send := newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,\n", 130))
 	expectError(t, send+" --no-wait --timeout 500ms", "is not known yet")
-	if actual := submittedCount.Load(); actual > 1 {
-		t.Errorf("expected at most the first stage before finality, actual %d transfers", actual)
+	if actual := submittedCount.Load(); actual > 0 {
+		t.Errorf("expected no transfer before finality, actual %d", actual)
 	}
+	ledger.AdvanceTime(10 * time.Minute)
 	ledger.StartFinalizing()
 	expectOutput(t, send, "final")
 	expectError(t, newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,\n", 128)), "belongs to a file with more")

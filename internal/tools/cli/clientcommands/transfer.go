@@ -13,7 +13,7 @@ import (
 
 func newTransferCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "transfer (--from ACCOUNT --to MEMBER/ACCOUNT --amount AMOUNT --currency CODE | --file FILE)",
+		Use:   "transfer (--from ACCOUNT --to MEMBER/ACCOUNT --amount AMOUNT --currency CODE | --file FILE | --cancel --reference NAME)",
 		Short: "Send a transfer, or a CSV, pacs.008, pacs.004 or camt.056 file, and wait for finality",
 		Long:  "Send a transfer, or a CSV, pacs.008, pacs.004 or camt.056 file, and wait for finality. The exit status is non-zero if a transfer is rejected, expires or is not final within --timeout.",
 		Example: "  lindqvist transfer --devnet devnet --from usd --to member-001/usd --amount 12.50 --currency USD --memo 'Invoice 17'\n" +
@@ -30,13 +30,13 @@ func newTransferCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("payment", "memo")
 	command.MarkFlagsMutuallyExclusive("payment", "file")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
-		if !command.Flags().Changed("file") {
+		if !command.Flags().Changed("file") && !file.shouldCancel {
 			usage.RequireFlags(command, "from", "to", "amount", "currency")
 		}
 		return nil
 	}
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
-		if command.Flags().Changed("file") {
+		if command.Flags().Changed("file") || file.shouldCancel {
 			file.options.DebitAccount = transfer.DebitAccount
 			return environment.sendFile(command, apiClient, file, flags)
 		}

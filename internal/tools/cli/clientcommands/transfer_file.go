@@ -29,9 +29,9 @@ const nodePollInterval = 250 * time.Millisecond
 
 // fileFlags are the flags of transfer --file.
 type fileFlags struct {
-	path, reportPath, decimalSeparator, notSentBefore, controlSum string
-	isDryRun                                                      bool
-	options                                                       paymentfile.Options
+	path, reportPath, decimalSeparator, controlSum string
+	shouldCancel                                   bool
+	options                                        paymentfile.Options
 }
 
 func addFileFlags(command *cobra.Command) *fileFlags {
@@ -41,21 +41,23 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	flags.StringVar(&file.options.Reference, "reference", "", "with --file, the `NAME` of this file in every run of it, such as payroll-2030-01; required unless every payment has an ID")
 	flags.StringVar(&file.options.CreditAccount, "credit-account", "", "with a pacs.008 file, the creditor agents' `ACCOUNT` (default: the currency in lower case)")
 	flags.StringVar(&file.decimalSeparator, "decimal-separator", "", "with a CSV file, the `CHARACTER` before the decimals: . or , (default: inferred where unambiguous)")
-	flags.StringVar(&file.notSentBefore, "not-sent-before", "", "with --file, state that none of the payments was sent before `TIME`, for a node that lacks older history")
 	flags.StringVar(&file.controlSum, "control-sum", "", "with --file, send nothing unless all amounts add up to `SUM`")
-	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired, and the rejected transfers that lacked funds or have no ID")
+	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired, or were rejected or cancelled")
 	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose settlement date or time is in the future")
-	flags.BoolVar(&file.options.AllowsSimilarReference, "allow-similar-reference", false, "with --file, send a new file although a recent one with the same first payment has a reference that is one typing error away")
-	flags.BoolVar(&file.options.AssumesUnchanged, "assume-unchanged", false, "with --file, state that no row was moved or deleted since any earlier run, for a node that cannot tell what is in transit")
-	flags.BoolVar(&file.isDryRun, "dry-run", false, "with --file, validate and show what would be sent")
+	flags.BoolVar(&file.options.AllowsEqualPayments, "allow-equal-payments", false, "with --file, state that rows equal to recently paid ones are new payments")
+	flags.BoolVar(&file.shouldCancel, "cancel", false, "stop the unfinished payments of --reference, and those whose IDs --file states")
+	flags.BoolVar(&file.options.IsDryRun, "dry-run", false, "with --file, validate and show what would be sent")
 	for _, name := range []string{
-		"file", "report", "reference", "credit-account", "decimal-separator", "not-sent-before", "control-sum", "retry-rejected", "ignore-settlement-date", "dry-run",
-		"allow-similar-reference", "assume-unchanged",
+		"file", "report", "reference", "credit-account", "decimal-separator", "control-sum", "retry-rejected", "ignore-settlement-date", "dry-run",
+		"allow-equal-payments", "cancel",
 	} {
 		command.MarkFlagsMutuallyExclusive("to", name)
 	}
 	for _, name := range []string{"id", "memo", "amount", "currency"} {
 		command.MarkFlagsMutuallyExclusive("file", name)
+	}
+	for _, name := range []string{"dry-run", "report", "retry-rejected", "no-wait", "id"} {
+		command.MarkFlagsMutuallyExclusive("cancel", name)
 	}
 	command.MarkFlagsMutuallyExclusive("dry-run", "report")
 	return file
@@ -74,9 +76,6 @@ func (f *fileFlags) completeOptions(submission *submissionFlags) (err error) {
 		return fmt.Errorf("--control-sum %q is not a decimal number such as 1234.50", f.controlSum)
 	}
 	f.options.ControlSum = controlSum
-	if f.options.NotSentBefore, err = parseTimeFlag("not-sent-before", f.notSentBefore); err != nil {
-		return err
-	}
 	if f.options.ExpiresAt, err = parseTimeFlag("expires-at", submission.expiresAt); err != nil || f.reportPath == "" {
 		return err
 	}
@@ -130,6 +129,8 @@ func (f *fileFlags) writeReport(write func(io.Writer, time.Time) error) error {
 func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client, flags *fileFlags, submission *submissionFlags) error {
 	if err := flags.completeOptions(submission); err != nil {
 		return err
+	} else if flags.shouldCancel {
+		return e.cancelFile(command, apiClient, flags, submission)
 	}
 	data, err := paymentfile.ReadFile(flags.path)
 	if err != nil {
@@ -144,7 +145,10 @@ func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client,
 	if err := flags.checkFileIsUnchanged(data); err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	if flags.isDryRun {
+	if plan.LacksDuplicateCheck {
+		command.PrintErrln("The rows were not compared with recent payments, which needs the scope submit.")
+	}
+	if flags.options.IsDryRun {
 		return errors.Join(e.printFileResults(command, plan.Results), plan.CheckDuplicates(), plan.CheckClosedAccounts())
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), submission.timeout-waitDuration)
@@ -152,6 +156,9 @@ func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client,
 	bar := newProgressBar(command, "Sending", int64(len(plan.Results)))
 	sendErr := plan.Send(ctx, !submission.skipWait, bar.addCount)
 	bar.clearLine()
+	if errors.As(sendErr, new(paymentfile.ReplanError)) {
+		return fmt.Errorf("%s: %w", flags.path, sendErr)
+	}
 	// The report comes first, since a closed pipe on standard output ends the process.
 	return errors.Join(flags.writeReport(plan.WriteReport), e.printFileResults(command, plan.Results), checkFileOutcome(plan.Results, submission.skipWait, sendErr),
 		plan.CheckDuplicates(), flags.checkFileIsUnchanged(data))
@@ -270,8 +277,7 @@ func printFileSummary(command *cobra.Command, results []paymentfile.Result) {
 		command.PrintErrf("%d of %d were already sent by an earlier run, and were NOT paid again.\n", repeatCount, len(results))
 	}
 	if counts[client.StatusExpired]+counts[client.StatusRejected] > 0 {
-		command.PrintErrln("Expired and rejected payments stay unpaid unless a run has --retry-rejected. A rejected transfer with a stated ID needs a new ID, unless it lacked funds. " +
-			"A rejected return or recall always needs a new RtrId or CxlId.")
+		command.PrintErrln("Expired and rejected payments stay unpaid unless a run has --retry-rejected.")
 	}
 }
 

@@ -10,6 +10,23 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
+func TestRetryIsAcknowledgedOnlyByAFinalEntry(t *testing.T) {
+	ledger := startLedger(t, 1)
+	formatCommand := func(amount string) string {
+		return newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,"+amount+",USD,\n") + " --no-wait --retry-rejected"
+	}
+	expectOutput(t, formatCommand("2000000"), "pending")
+	ledger.FinalizeUntil("the transfer is rejected", func() bool {
+		transfer, _ := ledger.Nodes[0].Client.GetTransfer(t.Context(), "member-000", transferID, client.Options{})
+		return transfer.Status == client.StatusRejected
+	})
+	for range 2 {
+		require.Equal(t, "unknown", formatStatuses(runFile(t, formatCommand("1")+" --timeout 500ms")))
+	}
+	ledger.StartFinalizing()
+	expectOutput(t, formatCommand("1"), "final")
+}
+
 func TestRefusedRowIsNotReportedAsUnpayable(t *testing.T) {
 	ledger := startLedger(t, 1)
 	token, err := ledger.Nodes[0].Client.CreateToken(t.Context(), client.TokenRequest{

@@ -29,17 +29,12 @@ func TestReservationCannotOutlastADeadlineWithoutAUTCOffset(t *testing.T) {
 	debtor := ledger.Nodes[0]
 	selectNode(t, debtor)
 	setIncomingPolicy(t, ledger, client.IncomingRequireAcceptance)
-	const acceptanceTimeout, localLayout = 10 * time.Minute, "2006-01-02T15:04:05"
-	formatCommand := func(number int, deadline string) string {
-		message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(number))
-		return newFileCommand(t, strings.Replace(message, "</GrpHdr>", "<XpryDtTm>"+deadline+"</XpryDtTm></GrpHdr>", 1)) + " --no-wait"
-	}
-	now := time.Now().Truncate(time.Second)
-	expectError(t, formatCommand(1, now.Add(9*time.Minute).Format(localLayout)), "XpryDtTm has no UTC offset")
-	expectOutput(t, formatCommand(1, now.Add(9*time.Minute).Format(time.RFC3339)), apitest.FormatUETR(1))
-	deadline := now.Add(acceptanceTimeout + 2*time.Minute)
-	expectOutput(t, formatCommand(2, deadline.Format(localLayout)), apitest.FormatUETR(2))
-	transfer, err := debtor.Client.GetTransfer(t.Context(), debtor.Member, apitest.FormatUETR(2), client.Options{})
+	deadline := time.Now().Truncate(time.Second).Add(9 * time.Minute)
+	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
+	message = strings.Replace(message, "</GrpHdr>", "<XpryDtTm>"+deadline.Format("2006-01-02T15:04:05")+"</XpryDtTm></GrpHdr>", 1)
+	expectOutput(t, newFileCommand(t, message)+" --no-wait", apitest.FormatUETR(1))
+	transfer, err := debtor.Client.GetTransfer(t.Context(), debtor.Member, apitest.FormatUETR(1), client.Options{Wait: true, SkipDecisions: true})
 	require.NoError(t, err)
-	require.WithinDuration(t, deadline.Add(-acceptanceTimeout), transfer.ExpiresAt, 0)
+	require.WithinDuration(t, deadline, transfer.SettleBy, 0)
+	require.False(t, transfer.DecisionDeadline.After(deadline))
 }

@@ -18,7 +18,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -54,7 +53,7 @@ func readBody(request *http.Request) string {
 func hideOperations(t *testing.T, node *apitest.Node, ids ...string) {
 	var hasCaughtUp atomic.Bool
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodPost {
+		if request.URL.Path == "/v1/transfers/bulk" {
 			hasCaughtUp.Store(true)
 		}
 		for _, id := range ids {
@@ -90,13 +89,13 @@ func TestCaseOfAReferenceMattersInNoLanguage(t *testing.T) {
 	for index, references := range [][]string{
 		{"Kasım-maaş", "KASIM-MAAŞ"}, {"ARALIK-İKRAMİYESİ", "aralık-ikramiyesi"}, {"Işık-ırmak", "ışık-Irmak", "IŞIK-IRMAK"}, {"μισθος-11", "ΜΙΣΘΟΣ-11"}, {"ΜΑΡΤΙΟΣ", "μαρτιος"},
 		{"Straßburg", "STRASSBURG", "STRAẞBURG"}, {"MASSSTAB", "Maßstab"}, {"İzmir", "i\u0307zmir"},
+		{"Μισθοδοσία-Νοεμβρίου", "ΜΙΣΘΟΔΟΣΙΑ-ΝΟΕΜΒΡΙΟΥ"}, {"ΜΑΪΟΣ", "Μάιος"}, {strings.Repeat("I", 40), strings.Repeat("ı", 40)},
 	} {
 		path := writeFile(t, "payments", []byte(formatRows(fmt.Sprint(index+1))))
 		for runIndex, reference := range references {
 			require.Equal(t, runIndex > 0, runFile(t, "transfer --file "+path+" --reference "+reference)[0].IsRepeat, reference)
 		}
 	}
-	expectError(t, "transfer --file "+writeFile(t, "payments", []byte(formatRows("1")))+" --reference "+strings.Repeat("I", 40), "too many spellings")
 }
 
 // rejectForLackOfFunds runs a file of one row from the account payroll, and then funds that with 10 USD.
@@ -112,45 +111,9 @@ func TestRowThatLackedFundsHasOneChainOfAttempts(t *testing.T) {
 	startLedger(t, 1).StartFinalizing()
 	send, rejection := rejectForLackOfFunds(t)
 	expectOutput(t, send+" --retry-rejected", " final ")
-	_, _ = runCommand(t, fmt.Sprintf("transfer --from payroll --to member-001/usd --amount 1 --currency USD --id %s --retry-of %d", rejection.ID, *rejection.Position)) // The balance shows its effect.
+	_, _ = runCommand(t, "transfer --from payroll --to member-001/usd --amount 1 --currency USD --id "+rejection.RetryID) // The balance shows its effect.
 	expectOutput(t, send+" --retry-rejected", "(already sent)")
 	expectOutput(t, "account payroll", "Balance: 9.00 USD")
-}
-
-func TestRowsDoNotMoveWhileTheirRetriesMayBeInTransit(t *testing.T) {
-	ledger := startLedger(t, 2)
-	ledger.StartFinalizing()
-	setIncomingPolicy(t, ledger, "closed")
-	require.Equal(t, "rejected/AC04 rejected/AC04 rejected/AC04", formatStatuses(runFile(t, newFileCommand(t, formatRows("1", "2", "4")))))
-	setIncomingPolicy(t, ledger, "automatic")
-	// The node never sees the later retries, as if they were pending at another node.
-	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-		if strings.Contains(readBody(request), `"2.00"`) {
-			writer.WriteHeader(http.StatusRequestEntityTooLarge)
-			return
-		}
-		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
-	})
-	expectError(t, newFileCommand(t, formatRows("1", "2", "4"))+" --retry-rejected", "proxy")
-	connectLedger(t, ledger)
-	expectError(t, newFileCommand(t, formatRows("1", "4", "2"))+" --retry-rejected", "may still be in transit")
-	expectOutput(t, newFileCommand(t, formatRows("1", "2", "4"))+" --retry-rejected", "final member-001/usd 4.00")
-	expectOutput(t, "account usd", "Balance: 999993.00 USD")
-}
-
-func TestInsertedRowDoesNotRepeatARetryThatTheNodeHasNotSeen(t *testing.T) {
-	ledger := startLedger(t, 2)
-	ledger.StartFinalizing()
-	setIncomingPolicy(t, ledger, "closed")
-	formatCommand := func(amounts ...string) string {
-		return newFileCommand(t, strings.Replace(formatRows(amounts...), "member-001", "member-002", 1))
-	}
-	send := formatCommand("1", "4")
-	require.Equal(t, "final rejected/AC04", formatStatuses(runFile(t, send)))
-	setIncomingPolicy(t, ledger, "automatic")
-	hideOperations(t, ledger.Nodes[0], runFile(t, send+" --retry-rejected")[1].ID)
-	require.Equal(t, "final refused/AM05 unsent", formatStatuses(runFile(t, formatCommand("1", "2", "4")+" --retry-rejected")))
-	expectOutput(t, "account usd", "Balance: 999995.00 USD")
 }
 
 func TestFileWaitsForACurrentCheckpoint(t *testing.T) {
@@ -174,21 +137,15 @@ func TestFileWaitsForACurrentCheckpoint(t *testing.T) {
 	expectOutput(t, stated, transferID+" final")
 }
 
-// expireFirstStage runs the file command line, and lets its first stageLength rows expire.
-func expireFirstStage(t *testing.T, ledger *apitest.Ledger, line string, stageLength int) {
-	stageEndID := runFile(t, line+" --dry-run")[stageLength-1].ID
-	var run sync.WaitGroup
-	defer run.Wait()
-	run.Go(func() { expectError(t, line, "but it is expired") })
-	ledger.WaitUntilStatus(ledger.Nodes[0], stageEndID, client.StatusPending)
-	expireTransfer(ledger, stageEndID)
-}
-
-func TestRowsAfterAnExpiredStageEndAreSent(t *testing.T) {
-	ledger, send := startLedger(t, 1), newFileCommand(t, formatRows("1", "1", "1"))
-	expireFirstStage(t, ledger, send, 1)
-	require.Equal(t, "expired/AB03 final final", formatStatuses(runFile(t, send)))
-	expectOutput(t, "account usd", "Balance: 999998.00 USD")
+// storeRows runs the file command line with --no-wait, and finalizes only its manifest.
+func storeRows(t *testing.T, ledger *apitest.Ledger, line string) []paymentfile.Result {
+	var isDone atomic.Bool
+	go func() {
+		defer isDone.Store(true)
+		runWithoutTransfers(t, ledger, line)
+	}()
+	ledger.FinalizeUntil("the manifest is final", isDone.Load)
+	return runFile(t, line+" --no-wait")
 }
 
 func TestResentMessageIsReportedAsPaidAfterAConflict(t *testing.T) {
@@ -210,8 +167,8 @@ func TestStartedFileReportsARowThatCanNoLongerBeSent(t *testing.T) {
 	editMembers(t, ledger.Nodes[0], func(members []client.Member) { members[2].State = "suspended" })
 	rows := paidRow + uuid.NewString() + ",2020-01-01T00:00:00Z,usd,member-001,usd,2,USD,\n" + uuid.NewString() + ",,usd,member-002,usd,4,USD,\n" +
 		",,usd,member-002,usd,8,USD,\n,,usd,member-001,usd,16,USD,\n" + uuid.NewString() + ",,usd,member-001,usd,32,USD,\n"
-	require.Equal(t, "final refused/DT01 refused/CNOR refused/CNOR refused/NARR final", formatStatuses(runFile(t, newFileCommand(t, header+rows))))
-	expectOutput(t, "account usd", "Balance: 999967.00 USD")
+	require.Equal(t, "final refused/DT01 refused/CNOR refused/CNOR final final", formatStatuses(runFile(t, newFileCommand(t, header+rows))))
+	expectOutput(t, "account usd", "Balance: 999951.00 USD")
 }
 
 func TestExpiryIsNeverLeftToTheNodeIfAMessageHasADeadline(t *testing.T) {
@@ -232,13 +189,13 @@ func TestExpiryIsNeverLeftToTheNodeIfAMessageHasADeadline(t *testing.T) {
 }
 
 func TestFileThatChangesDuringTheRunFailsTheCommand(t *testing.T) {
-	for method, expectedBalance := range map[string]string{http.MethodGet: "1000000.00", http.MethodPost: "999999.00"} {
+	for requestPath, expectedBalance := range map[string]string{"/v1/network": "1000000.00", "/v1/transfers/bulk": "999999.00"} {
 		ledger := startLedger(t, 1)
 		ledger.StartFinalizing()
 		path := writeFile(t, "payments", []byte(formatRows("1")))
 		completeFile := sync.OnceValue(func() error { return os.WriteFile(path, []byte(formatRows("1", "2")), 0o600) })
 		startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-			if request.Method == method && completeFile() != nil {
+			if request.URL.Path == requestPath && completeFile() != nil {
 				t.Error(completeFile())
 			}
 			ledger.Nodes[0].Handler.ServeHTTP(writer, request)
@@ -285,7 +242,7 @@ func TestRefusalAfterALostResponseIsUnknown(t *testing.T) {
 		ledger := startLedger(t, 1)
 		var submissionCount atomic.Int64
 		startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-			if request.Method != http.MethodPost {
+			if request.URL.Path != "/v1/transfers/bulk" {
 				ledger.Nodes[0].Handler.ServeHTTP(writer, request)
 			} else if response := responses[min(int(submissionCount.Add(1)), len(responses))-1]; response != "" {
 				fmt.Fprint(writer, response)
@@ -294,16 +251,16 @@ func TestRefusalAfterALostResponseIsUnknown(t *testing.T) {
 			}
 		})
 		expected := map[bool]client.Status{true: paymentfile.StatusUnknown, false: paymentfile.StatusRefused}[len(responses) > 1]
-		require.Equal(t, expected, runFile(t, newFileCommand(t, formatRows("1")))[0].Status, responses)
+		require.Equal(t, expected, runFile(t, newFileCommand(t, addIDs(formatRows("1"))))[0].Status, responses)
 	}
 }
 
 func TestRowWhoseExpiryTheNodeLearnsAfterThePlanStaysUnpaid(t *testing.T) {
 	ledger := startLedger(t, 1)
 	send := newFileCommand(t, formatRows("1"))
-	id := runFile(t, send+" --no-wait")[0].ID
+	id := storeRows(t, ledger, send)[0].ID
 	expireTransfer(ledger, id)
-	hideOperations(t, ledger.Nodes[0], id, protocol.OperationKey{ID: uuid.MustParse(id)}.ToggleExpiryMarker().ID.String())
+	hideOperations(t, ledger.Nodes[0], id)
 	require.Equal(t, "expired/AB03", formatStatuses(runFile(t, send+" --expires-at "+time.Now().Add(20*time.Minute).Format(time.RFC3339))))
 	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
 }
@@ -316,7 +273,7 @@ func TestDependentRowsKeepTheirOrderInRequestsThatAProxySplits(t *testing.T) {
 		if strings.Count(body, `"id"`) > 1 {
 			writer.WriteHeader(http.StatusRequestEntityTooLarge)
 			return
-		} else if strings.Contains(body, transferID) {
+		} else if request.URL.Path == "/v1/transfers/bulk" && strings.Contains(body, transferID) {
 			isLastRowSent.Store(true)
 		}
 		ledger.Nodes[0].Handler.ServeHTTP(writer, request)

@@ -11,7 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -57,7 +60,7 @@ func TestFileIsPaidOnceAcrossRuns(t *testing.T) {
 	expectError(t, send+" --timeout 500ms", "the outcome of 3 of 3 payments is not known yet")
 	ledger.StartFinalizing()
 	reportPath := filepath.Join(t.TempDir(), "results.csv")
-	expectOutput(t, send+" --report "+reportPath, "final member-001/usd 10.00 USD (already sent)", "final member-002/usd 5.25 USD")
+	expectOutput(t, send+" --report "+reportPath, "final member-001/usd 10.00 USD", "final member-002/usd 5.25 USD")
 	expectOutput(t, send+" --report "+reportPath, "final member-002/usd 5.25 USD (already sent)")
 	if report, err := os.ReadFile(reportPath); !strings.Contains(string(report), "final,true,usd,member-002,usd,5.25,USD,'=Bo,") {
 		t.Errorf("expected a final row with an escaped memo, actual %q and error %v", report, err)
@@ -71,7 +74,7 @@ func TestFileIsPaidOnceAcrossRuns(t *testing.T) {
 	expectError(t, strings.Replace(send, "--reference January ", "", 1), "needs a --reference")
 	expectError(t, strings.Replace(send, "January", "\t", 1), "needs a --reference")
 	expectOutput(t, "account usd", "Balance: 999974.75 USD")
-	expectOutput(t, strings.Replace(send, "January", "February", 1)+" --json", `"already_sent": false`)
+	expectOutput(t, strings.Replace(send, "January", "February", 1)+" --json --allow-equal-payments", `"already_sent": false`)
 	expectOutput(t, "account usd", "Balance: 999949.50 USD")
 }
 
@@ -176,22 +179,41 @@ func TestRejectedRowIsSentAgainOnlyOnRequest(t *testing.T) {
 	expectOutput(t, "account usd", "Balance: 0.00 USD")
 }
 
-func TestFileNeedsConfirmationOnANodeWithoutOldHistory(t *testing.T) {
+func TestExpiredRowIsSentAgainOnlyOnRequest(t *testing.T) {
+	ledger := startLedger(t, 1)
+	original := newFileCommand(t, payrollHeader+"usd,member-001,usd,10,USD,Adda\n")
+	corrected := newFileCommand(t, payrollHeader+"usd,member-001,usd,10,USD,Ada\n")
+	id := storeRows(t, ledger, original)[0].ID
+	expireTransfer(ledger, id)
+	stated := newFileCommand(t, "id,"+payrollHeader+id+",usd,member-001,usd,10,USD,Adda\n")
+	for _, line := range []string{original, original + " --no-wait", stated} {
+		expectError(t, line, "1 of 1 payments were not paid")
+	}
+	expectError(t, corrected, "")
+	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
+	expectOutput(t, corrected+" --retry-rejected", protocol.DeriveRetryID(uuid.MustParse(id)).String()+" final")
+	expectError(t, original+" --retry-rejected", "it was sent with another memo")
+	expectOutput(t, "account usd", "Balance: 999990.00 USD")
+}
+
+func TestNodeWithoutOldHistorySendsNoFile(t *testing.T) {
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizing()
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-		if request.Method != http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/transfers/") {
+		if request.URL.Path == "/v1/transfers/known" {
+			_ = json.NewEncoder(writer).Encode(client.IDList{IDs: strings.Split(request.URL.Query().Get("ids"), ",")})
+			return
+		} else if request.Method != http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/transfers/") {
 			ledger.Nodes[0].Handler.ServeHTTP(writer, request)
 			return
 		}
 		writer.WriteHeader(http.StatusGone)
 		fmt.Fprint(writer, `{"status": 410, "code": "history_pruned", "retryable": true, "available_from": {"position": 9, "time": "2030-01-02T00:00:00Z"}}`)
 	})
-	send := newFileCommand(t, payrollHeader+payrollRows)
-	expectError(t, send, "add --not-sent-before 2030-01-02T00:00:00Z")
-	expectError(t, send+" --not-sent-before 2030-01-01", "nothing was sent")
-	expectOutput(t, send+" --not-sent-before 2030-01-02", "final member-002/usd")
-	expectOutput(t, "account usd", "Balance: 999974.75 USD")
+	for _, content := range []string{formatRows("1"), addIDs(formatRows("1"))} {
+		expectError(t, newFileCommand(t, content), "history before 2030-01-02T00:00:00Z")
+	}
+	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
 }
 
 func TestInspectListsTransactionsAndChecksTotals(t *testing.T) {

@@ -1,0 +1,130 @@
+package paymentfile
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/paymentcontent"
+)
+
+const equalPaymentAdvice = "If these are the same payments, send the original file as it was first sent, which pays nothing twice. " +
+	"If they are additional payments, add --allow-equal-payments"
+
+// hasFingerprints reports whether the operations of f get a DuplicateCheck.
+func (f *File) hasFingerprints() bool {
+	return f.getKind() == protocol.KindTransfer && f.network.ProtocolVersion >= protocol.Version4
+}
+
+// newDuplicateCheck returns the check of the transfer at index. All rows without an ID of one reference have one origin.
+func (h *history) newDuplicateCheck(file *File, index int) *client.DuplicateCheck {
+	check := &client.DuplicateCheck{AllowsEqualPayments: file.options.AllowsEqualPayments}
+	if h.reference != nil {
+		check.SincePosition = h.reference.firstPosition
+	}
+	if file.Payments[index].ordinal > 0 {
+		check.Origin = h.reference.ids.deriveManifestID(0)
+	}
+	return check
+}
+
+// checkEqualPayments adds a defect for each payment to send that equals a payment of another origin.
+func (p *Plan) checkEqualPayments(ctx context.Context) error {
+	if p.file.options.AllowsEqualPayments {
+		return nil
+	}
+	var indexes []int
+	for index := range p.Results {
+		switch link := &p.file.Payments[index].link; {
+		case p.Results[index].Status != StatusUnsent:
+		case link.mayRepeatReturn: // The node would refuse it too, but only after the message's other returns were sent.
+			p.addEqualPayment(index, "it has no RtrId, and transfer "+link.originalID+" already has a return")
+		case p.requests[index].DuplicateCheck != nil:
+			indexes = append(indexes, index)
+		}
+	}
+	payments, err := p.findEqualPayments(ctx, indexes)
+	if err == nil && p.exemptReleasedRows(indexes, payments) {
+		payments, err = p.findEqualPayments(ctx, indexes)
+	}
+	p.LacksDuplicateCheck = p.file.options.IsDryRun && client.HasCode(err, client.CodeMissingScope)
+	if err != nil && !p.LacksDuplicateCheck {
+		return fmt.Errorf("the search for equal payments failed: %w", err)
+	}
+	for _, payment := range payments {
+		description := payment.String()
+		if p.file.options.OmitsEarlierContent {
+			description = "equals payment " + payment.ID
+		}
+		p.addEqualPayment(indexes[payment.Index], "it "+description)
+	}
+	if len(payments) > 0 || len(indexes) == 0 {
+		return nil
+	}
+	return p.checkMixedOrigins()
+}
+
+func (p *Plan) addEqualPayment(index int, detail string) {
+	p.addDefect(index, iso20022.NewError("AM05", "%s", detail))
+	p.invalid.HasEqualPayment = true
+}
+
+func (p *Plan) findEqualPayments(ctx context.Context, indexes []int) ([]client.EqualPayment, error) {
+	if len(indexes) == 0 {
+		return nil, nil
+	}
+	return p.node.FindEqualPayments(ctx, p.listRequests(indexes))
+}
+
+// exemptReleasedRows sets DuplicateCheck.EarlierID where one of payments is another row of this file that an earlier
+// release sent, and so has no origin. It reports whether there is one.
+func (p *Plan) exemptReleasedRows(indexes []int, payments []client.EqualPayment) (hasExemption bool) {
+	if !slices.ContainsFunc(payments, func(payment client.EqualPayment) bool { return !payment.HasOrigin }) {
+		return false
+	}
+	indexesByID := map[string]int{}
+	for index := range p.history.payments {
+		if last := p.history.payments[index].last; last != nil {
+			indexesByID[last.ID] = index
+		}
+	}
+	for _, payment := range payments {
+		check := p.requests[indexes[payment.Index]].DuplicateCheck
+		if index, isOwn := indexesByID[payment.ID]; isOwn && !payment.HasOrigin && p.requests[index].DuplicateCheck.Origin == check.Origin {
+			check.EarlierID, hasExemption = payment.ID, true
+		}
+	}
+	return hasExemption
+}
+
+// checkMixedOrigins refuses equal rows of which only one states an ID, since execution would reject the second.
+func (p *Plan) checkMixedOrigins() error {
+	if derivedCount := len(p.file.derivedIndexes); derivedCount == 0 || derivedCount == len(p.Results) {
+		return nil
+	}
+	type rowKey struct {
+		creditor, amount, currency string
+		digest                     protocol.Hash
+		hasID                      bool
+	}
+	indexesByKey := map[rowKey]int{}
+	return p.file.options.runSteps(len(p.Results), func(first, end int) {
+		for index := first; index < end; index++ {
+			if !p.Results[index].isOpen() {
+				continue
+			}
+			transfer := &p.file.Payments[index].Transfer
+			digest := paymentcontent.Describe([]byte(transfer.CreditAccount), []byte(transfer.Memo)).Digest
+			key := rowKey{transfer.Creditor, transfer.Amount, transfer.Currency, digest, transfer.ID != ""}
+			indexesByKey[key] = index
+			key.hasID = !key.hasID
+			otherIndex, isFound := indexesByKey[key]
+			if isFound && (p.Results[index].Status == StatusUnsent || p.Results[otherIndex].Status == StatusUnsent) {
+				p.addEqualPayment(index, fmt.Sprintf("it equals %s, and only one of them has an ID", p.file.formatLabel(p.Results[otherIndex].Number)))
+			}
+		}
+	})
+}

@@ -1,0 +1,157 @@
+package clientcommands_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+// releasedCommand is the executable of an earlier release.
+type releasedCommand string
+
+// runLine is runCommand for c. It returns the standard output and error.
+func (c releasedCommand) runLine(t *testing.T, line string) (string, error) {
+	command := exec.CommandContext(t.Context(), string(c), strings.Split(line, " ")...)
+	command.Env = append(os.Environ(), "XDG_CACHE_HOME="+t.TempDir()) // Release 0.1.0 stores markers there.
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func runOnReleases(t *testing.T, versions []string, test func(t *testing.T, version string, released releasedCommand)) {
+	for _, version := range versions {
+		t.Run(version, func(t *testing.T) { test(t, version, releasedCommand(testtier.RequireRelease(t, version))) })
+	}
+}
+
+var allReleases = []string{"0.1.0", "0.2.0", "0.3.0"}
+
+func startVersion3Ledger(t *testing.T) *apitest.Ledger {
+	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)))
+	ledger.StartFinalizing()
+	return ledger
+}
+
+// sendHalf runs the file command line of released, of which only the first rowCount transfers reach the node.
+func sendHalf(t *testing.T, ledger *apitest.Ledger, released releasedCommand, line string, rowCount int) {
+	var mutex sync.Mutex
+	isAdmitted := map[string]bool{}
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		var bulk client.BulkRequest
+		_ = json.Unmarshal([]byte(readBody(request)), &bulk) // Any other request has no transfers.
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index, transfer := range bulk.Transfers {
+			if len(isAdmitted) < rowCount {
+				isAdmitted[transfer.ID] = true
+			} else if !isAdmitted[transfer.ID] {
+				if _, err := ledger.Nodes[0].Client.SubmitTransfers(t.Context(), bulk.Transfers[:index], client.Options{Wait: true}); err != nil {
+					t.Error(err)
+				}
+				writer.WriteHeader(http.StatusForbidden)
+				fmt.Fprint(writer, `{"status": 403, "code": "limit_exceeded"}`)
+				return
+			}
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	output, err := released.runLine(t, line)
+	require.Error(t, err, output)
+	connectLedger(t, ledger)
+}
+
+func TestHalfSentFileOfEachReleasePaysEachRowOnce(t *testing.T) {
+	runOnReleases(t, allReleases, func(t *testing.T, version string, released releasedCommand) {
+		ledger := startVersion3Ledger(t)
+		formatCommand := func(reference, rows string) string {
+			return strings.Replace(newFileCommand(t, payrollHeader+rows), "January", reference, 1)
+		}
+		const lastRow = "usd,member-002,usd,100,USD,Cy\n"
+		send := formatCommand("StRaße", payrollRows+lastRow)
+		sendHalf(t, ledger, released, send, 1)
+		expectOutput(t, "account usd", "Balance: 999990.00 USD")
+		ledger.CommitActivation(protocol.Version4)
+		advanceDays(ledger, 30)
+
+		expectError(t, formatCommand("STRASSE", payrollRows+lastRow), "row 2: it equals payment")
+		if version == "0.1.0" {
+			expectError(t, send, "finish the file with that release")
+			output, err := released.runLine(t, send+" --resume")
+			require.NoError(t, err, output)
+		} else {
+			rows := strings.SplitAfter(payrollRows, "\n")
+			expectError(t, formatCommand("StRaße", rows[0]+rows[1]+lastRow+rows[2]), "may still be in transit")
+			expectError(t, formatCommand("StRaße", payrollRows+lastRow+lastRow), "may still be in transit")
+			require.Equal(t, "final final final final", formatStatuses(runFile(t, send)))
+		}
+		expectOutput(t, "account usd", "Balance: 999874.75 USD")
+	})
+}
+
+func TestRowThatAReleaseSentIsRetriedOnce(t *testing.T) {
+	runOnReleases(t, allReleases[1:], func(t *testing.T, _ string, released releasedCommand) {
+		ledger := startVersion3Ledger(t)
+		expectOutput(t, "account open payroll --currency USD", "Status: final")
+		send := newFileCommand(t, payrollHeader+"usd,member-001,usd,2,USD,\npayroll,member-001,usd,1,USD,\n") + " --retry-rejected"
+		output, _ := released.runLine(t, send) // The rejection fails the command.
+		require.Contains(t, output, "AM04")
+		expectOutput(t, "transfer --from usd --to member-000/payroll --amount 10 --currency USD --id "+uuid.NewString(), "Status: final")
+		expectError(t, send, "row 3: a retry needs protocol version 4")
+		ledger.CommitActivation(protocol.Version4)
+		require.Equal(t, "final final", formatStatuses(runFile(t, send)))
+		output, err := released.runLine(t, send)
+		require.Error(t, err, output)
+		require.Equal(t, "final final", formatStatuses(runFile(t, send)))
+		expectOutput(t, "account payroll", "Balance: 9.00 USD")
+	})
+}
+
+func TestNoReleasedCommandPaysAFileOfThisReleaseAgain(t *testing.T) {
+	runOnReleases(t, allReleases, func(t *testing.T, version string, released releasedCommand) {
+		startLedger(t, 1).StartFinalizing()
+		send := "transfer --file " + writeFile(t, "payroll.csv", []byte(payrollHeader+payrollRows))
+		expectOutput(t, send+" --reference Straße", "final")
+		reruns := []string{" --reference Straße", " --reference Straße --retry-rejected", ""}
+		if version != "0.1.0" { // For that release, another spelling is another file.
+			reruns = append(reruns, " --reference straße")
+		}
+		for _, flags := range reruns {
+			output, err := released.runLine(t, send+flags)
+			require.Error(t, err, "%s: %s", flags, output)
+		}
+		expectOutput(t, "account usd", "Balance: 999974.75 USD")
+	})
+}
+
+func TestNodeRefusesTheLabelOfAReleasedFileCommandOnlyInVersion4(t *testing.T) {
+	ledger := startVersion3Ledger(t)
+	submitRow := func(id string) error {
+		_, err := ledger.Nodes[0].Client.SubmitTransfer(t.Context(), client.TransferRequest{
+			ID: id, DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "1", Currency: "USD", Label: "file 2 " + strings.Repeat("0a", 12),
+		}, client.Options{Wait: true})
+		return err
+	}
+	require.NoError(t, submitRow(transferID))
+	ledger.CommitActivation(protocol.Version4)
+	require.NoError(t, submitRow(transferID))
+	require.ErrorContains(t, submitRow(uuid.NewString()), "release 0.4.0 or later")
+}
+
+func TestOnlyRowsWithAnIDAreSentBeforeVersion4(t *testing.T) {
+	startVersion3Ledger(t)
+	expectError(t, newAmountsCommand(t, "1"), "row 2: a payment without an id or UETR needs protocol version 4")
+	expectOutput(t, newFileCommand(t, addIDs(formatRows("1"))), "final")
+}
