@@ -275,3 +275,24 @@ func TestNodeReturnsATransferWithTheLargestLabelOfVersion2(t *testing.T) {
 	require.Equal(t, client.StatusFinal, finalizeOperation(t, ledger, creditor, request.ID).Status)
 	must(receipt.Verify(must(creditor.Client.GetGenesis(t.Context())), must(creditor.Client.GetReceipt(t.Context(), creditor.Member, request.ID, client.Options{}))))
 }
+
+// BenchmarkFileRows pays files of 20,000 distinct rows, from the client's request to its response.
+func BenchmarkFileRows(b *testing.B) {
+	for _, origin := range []string{"", "file"} {
+		b.Run("origin="+origin, func(b *testing.B) {
+			ledger, rows := apitest.NewLedger(b, 1), make([]client.TransferRequest, client.MaxBulkTransferCount)
+			ledger.StartFinalizing()
+			for b.Loop() {
+				for index := range rows {
+					rows[index] = newTransfer("0.01")
+					if rows[index].Memo = rows[index].ID; origin != "" {
+						rows[index].DuplicateCheck = &client.DuplicateCheck{Origin: origin}
+					}
+				}
+				for _, result := range must(ledger.Nodes[0].Client.SubmitTransfers(b.Context(), rows, untilTerminal)) {
+					require.True(b, result.Error == nil && result.Status == client.StatusFinal)
+				}
+			}
+		})
+	}
+}
