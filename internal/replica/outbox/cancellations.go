@@ -9,6 +9,11 @@ import (
 // A cancellation takes the place of the pending attempt in its record. Copies of that attempt may be in transit, so
 // execution decides which of the two becomes the ID's entry.
 
+// isCancellable excludes the kinds that end an authority, which a token must not be able to withdraw from the outbox.
+func isCancellable(kind protocol.OperationKind) bool {
+	return kind != protocol.KindCancellation && kind != protocol.KindGovernance && kind != protocol.KindTokenRevocation && kind != protocol.KindFence
+}
+
 // buildCancellation returns the cancellation of attempt, with its Hash.
 func buildCancellation(attempt *protocol.Operation, expiresAtMs int64) *protocol.Operation {
 	cancellation := attempt.BuildCancellation(expiresAtMs)

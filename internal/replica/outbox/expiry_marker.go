@@ -79,20 +79,6 @@ func (m *Machine) listMarkerNodes(member protocol.MemberIndex) (_ []protocol.Mem
 	return liveNodes, true
 }
 
-// awaitsMarker reports whether the marker of pending, which may be nil, is probably about to be final.
-func (m *Machine) awaitsMarker(pending *record) bool {
-	// After a restart, the marker of the earlier process may be in transit.
-	if pending == nil || !m.isPassed(pending.operation) || (pending.markerDeadlineMs == 0 && pending.group != nil) {
-		return false
-	}
-	if pending.operation.Member == m.config.Self {
-		return true
-	}
-	// A debtor that is down or does not respond must still be able to pay through this node.
-	_, isLive := m.listMarkerNodes(pending.operation.Member)
-	return isLive && pending.forwardCount <= 1
-}
-
 // IsForwarded reports whether a peer's verified batch may need expiry markers of the node's member. It
 // is safe for concurrent use.
 func (m *Machine) IsForwarded(batch *protocol.Batch) bool {

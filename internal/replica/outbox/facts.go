@@ -131,7 +131,7 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, isSigned bool) 
 // replacesAttempt reports whether operation is stored although its ID has the state stored.
 func replacesAttempt(operation *protocol.Operation, stored Result) bool {
 	if pending := stored.record; pending != nil {
-		return operation.Kind == protocol.KindCancellation && pending.operation.Kind != protocol.KindCancellation && !pending.isEnding
+		return operation.Kind == protocol.KindCancellation && isCancellable(pending.operation.Kind) && !pending.isEnding
 	}
 	// A revocation has a fixed ID, and takes effect at other nodes only with an entry.
 	return operation.Kind == protocol.KindTokenRevocation && !stored.HasPosition()

@@ -22,17 +22,6 @@ func runInCluster(t *testing.T, run func(t *testing.T, c *cluster, own *fixture)
 	})
 }
 
-// commitUntilExpired executes only markers until node reports transfer as expired.
-func (c *cluster) commitUntilExpired(node *fixture, transfer protocol.Operation) {
-	for range 20 {
-		c.commitBlock(slices.DeleteFunc(c.collectBatches(), func(batch *protocol.Batch) bool { return batch.Operations[0].Kind != protocol.KindExpiryMarker }))
-		if result := node.lookUpOperation(transfer)[0]; result.Status == outbox.StatusExpired {
-			return
-		}
-	}
-	c.t.Fatalf("transfer %s has not expired", transfer.ID)
-}
-
 // dropBatches loses everything that has been sent.
 func (c *cluster) dropBatches() {
 	c.collectBatches()

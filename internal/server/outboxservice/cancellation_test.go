@@ -34,3 +34,14 @@ func TestRestartSendsOnlyTheCancellationOfAnAttempt(t *testing.T) {
 		own.requireEmpty()
 	})
 }
+
+func TestCancellationDoesNotWithdrawATokenRevocation(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		revocation := protocol.Operation{Kind: protocol.KindTokenRevocation, ID: protocol.OperationID{3}}
+		own.submitOperations(revocation)
+		own.submitOperations(*protocol.NewCancellation(revocation.GetKey(), 0))
+		own.restartAfterPowerLoss()
+		c.commitAllBatches(2)
+		requireResults(t, own.lookUpOperation(revocation), outbox.StatusFinal)
+	})
+}
