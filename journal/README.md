@@ -42,6 +42,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The outbox as a machine](outbox-machine.md)
 - [The life cycle of an ID](id-life-cycle.md)
 - [The chain of an ID's attempts](attempt-chain.md)
+- [One outcome per ID](one-outcome-per-id.md)
+- [Monotonic reads](monotonic-reads.md)
 - [One resolution of an ID](id-resolution.md)
 - [Expiry markers](expiry-markers.md)
 - [Order of a request's rows](row-order.md)

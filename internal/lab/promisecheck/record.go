@@ -250,10 +250,9 @@ func (r *record) getReportedSize() (size int64) {
 func (r *record) countResults() map[string]int {
 	counts := map[string]int{}
 	for index := range r.responses {
-		switch item := &r.responses[index]; {
-		case item.problem == nil:
+		if item := &r.responses[index]; item.problem == nil {
 			counts[cmp.Or(string(item.state.status), "no_response")]++
-		default:
+		} else {
 			counts[item.problem.Code]++
 		}
 	}

@@ -3,7 +3,6 @@ package api_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,18 +57,6 @@ func TestRemovedMemberDoesNotReportAReservationAsOpen(t *testing.T) {
 		require.Contains(t, body, expectedID.String())
 		require.NotContains(t, body, transfer.ID.String())
 	}
-}
-
-func (s *idScenario) signExchange(number uint64) client.ExchangeRequest {
-	exchange := client.ExchangeRequest{
-		TransferRequest: convertToTransferRequest(newScenarioTransfer(number, 100)),
-		CounterLeg:      client.CounterLeg{DebitAccount: "eur", CreditAccount: "eur", Amount: "0.92", Currency: "EUR"},
-	}
-	exchange.Memo, exchange.ExpiresAt = "FX 17", time.Now().Add(30*time.Minute).Truncate(time.Second)
-	var err error
-	exchange.CounterLeg, err = s.creditor.Client.SignCounterLeg(s.t.Context(), client.ExchangeOffer{Debtor: s.debtor.Member, ExchangeRequest: exchange})
-	require.NoError(s.t, err)
-	return exchange
 }
 
 func TestAnnouncedRetryHidesOnlyItsOwnExpiry(t *testing.T) {
