@@ -67,6 +67,8 @@ type checker struct {
 	checkpointsByNode [][]checkpointReport
 	// version4Position is that of the first entry that only protocol version 4 can have, or the size of the ledger.
 	version4Position int64
+	fences           []*entry
+	keyRevocations   map[string]*entry // By the name of the member whose payment key is revoked.
 	// sizesBefore caches the results of getSizeBefore.
 	sizesBefore map[time.Time]int64
 	verdict     Verdict
@@ -84,10 +86,11 @@ func newChecker(r *record) *checker {
 	for _, item := range r.checkpoints {
 		c.checkpointsByNode[item.node] = append(c.checkpointsByNode[item.node], item)
 	}
+	c.indexRevocations()
 	c.version4Position = int64(len(r.ledger))
 	for index := range r.ledger {
 		item := &r.ledger[index]
-		if item.status == client.StatusExpired || item.getKind() == kindCancellation {
+		if item.status == client.StatusExpired || item.getKind() == kindCancellation || item.getKind() == kindFence {
 			c.version4Position = min(c.version4Position, int64(index))
 		}
 		if item.isExpiryMarker {

@@ -48,7 +48,7 @@ func (c *checker) checkPrefixes() {
 // listRejectionReasons returns every reason of docs/ledger.md that applies to item.
 func (c *checker) listRejectionReasons(item *entry) (reasons []string) {
 	fields := item.getDetails()
-	if fields.kind == kindCancellation {
+	if fields.kind == kindCancellation || (item.reason == "DS02" && c.mayBeRevoked(item)) {
 		return []string{"DS02"}
 	}
 	original, isPayment := c.entriesByID[fields.originalID], item.isTransfer() || fields.kind == kindReturn

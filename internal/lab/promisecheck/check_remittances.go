@@ -96,6 +96,9 @@ func (c *checker) checkDeadline(transfer *entry, stalls []interval) {
 			deadlineMs += stall.end.Sub(stall.start).Milliseconds()
 		}
 	}
+	if c.version4Position < int64(len(c.ledger)) { // A timeout waits until a block's anchor has passed the deadline.
+		deadlineMs += minStallLag.Milliseconds()
+	}
 	c.assertTrue(lastOpenMs <= deadlineMs+deadlineErrorMs, nil, "%v was still open %d ms after its deadline, until %v", transfer, lastOpenMs-deadlineMs, decision)
 }
 

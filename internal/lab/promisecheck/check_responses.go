@@ -79,6 +79,12 @@ func (c *checker) isWrittenByNode(item *entry) bool {
 	switch item.getKind() {
 	case kindTimeout, kindTokenRevocation: // checkDecisions and checkTokens count those.
 		return true
+	case kindFence:
+		return slices.ContainsFunc(c.tokens, func(token tokenReport) bool {
+			return c.getMemberName(token.creatorNode) == item.getDebtor() && c.mayHaveFence(token, item.position+1)
+		})
+	case kindCancellation:
+		return c.mayBeCutOff(item)
 	case kindGovernance:
 		return slices.ContainsFunc(c.faults, labnet.Fault.IsGovernance)
 	case kindExpiryMarker:
@@ -123,7 +129,7 @@ func (c *checker) checkIDs() {
 
 func (c *checker) checkExpiries() {
 	for _, item := range c.entriesByID {
-		canExecuteLate := item.getKind() == kindCancellation || item.getKind() == kindTokenRevocation
+		canExecuteLate := item.getKind() == kindCancellation || item.getKind() == kindTokenRevocation || item.getKind() == kindFence
 		c.assertTrue((item.status == client.StatusExpired) == (item.executedAtMs > item.expiresAtMs && !canExecuteLate),
 			nil, "%v executed %d ms after its expiry", item, item.executedAtMs-item.expiresAtMs)
 	}

@@ -21,8 +21,10 @@ func (c *checker) checkTokens() {
 	}
 	requestedCounts, succeededCounts, entryCounts := map[string]int{}, map[string]int{}, map[string]int{}
 	var nameRevocationIDs []uuid.UUID
+	c.checkCutoffs()
 	for _, token := range c.tokens {
 		for _, payment := range paymentsBySecret[token.secret] {
+			c.checkFence(token, payment)
 			c.checkTokenPayment(token, payment, paymentsBySecret[token.secret])
 		}
 		member := c.getMemberName(token.creatorNode)
@@ -32,7 +34,7 @@ func (c *checker) checkTokens() {
 			if token.revocation != nil {
 				succeededCounts[member]++
 				hasNameEntry := slices.ContainsFunc(c.ledger, func(item entry) bool { return slices.Contains(token.nameRevocationIDs, item.id) })
-				c.assertTrue(hasNameEntry, token.revocation, "the ledger has no revocation of the token's name")
+				c.assertTrue(hasNameEntry || c.mayHaveFence(token, int64(len(c.ledger))), token.revocation, "the ledger has no revocation of the token's name")
 			}
 		} else if token.revocation != nil && c.hadTimeToPublish(token.creatorNode) {
 			succeededCounts[member]++

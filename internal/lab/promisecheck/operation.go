@@ -23,6 +23,7 @@ const (
 	kindRecall          = "recall"
 	kindRecallRefusal   = "recall_refusal"
 	kindTokenRevocation = "token_revocation"
+	kindFence           = "fence"
 	kindCancellation    = "cancellation"
 )
 

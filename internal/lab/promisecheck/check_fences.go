@@ -1,0 +1,82 @@
+package promisecheck
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+)
+
+// indexRevocations sets c.fences and c.keyRevocations.
+func (c *checker) indexRevocations() {
+	c.keyRevocations = map[string]*entry{}
+	for index := range c.ledger {
+		if item := &c.ledger[index]; item.getKind() == kindFence {
+			c.fences = append(c.fences, item)
+		}
+	}
+	for _, fault := range c.faults {
+		for _, member := range fault.Members {
+			if fault.Action == labnet.ActionRevoke {
+				c.keyRevocations[c.getMemberName(member)], _ = c.findKeylessRange(member)
+			}
+		}
+	}
+}
+
+// mayHaveFence reports whether the member of token has a fence from the start of that token's revocation up to endPosition,
+// exclusive. A ledger page does not show which token a fence ends.
+func (c *checker) mayHaveFence(token tokenReport, endPosition int64) bool {
+	return slices.ContainsFunc(c.fences, func(fence *entry) bool {
+		return fence.getDebtor() == c.getMemberName(token.creatorNode) && fence.position < endPosition &&
+			fence.executedAtMs >= token.revocationSentAt.Add(-clockError).UnixMilli()
+	})
+}
+
+// mayBeCutOff reports whether item follows a revocation of its member's payment key, and a node may have admitted it before.
+func (c *checker) mayBeCutOff(item *entry) bool {
+	revocation := c.keyRevocations[item.getDebtor()]
+	return revocation != nil && revocation.position < item.position && slices.ContainsFunc(c.responsesByID[item.id], func(sent *response) bool {
+		return !sent.isLookup && !sent.isRefused() && c.getKnownSize(sent.origin) <= revocation.position
+	})
+}
+
+// mayBeRevoked reports whether a cutoff or the fence of a token that submitted item explains its rejection with DS02.
+func (c *checker) mayBeRevoked(item *entry) bool {
+	return c.mayBeCutOff(item) || slices.ContainsFunc(c.tokens, func(token tokenReport) bool {
+		isSubmitter := slices.ContainsFunc(c.responsesByID[item.id], func(sent *response) bool { return sent.secret == token.secret })
+		return isSubmitter && c.mayHaveFence(token, item.position)
+	})
+}
+
+// isAfterVersion4Entry reports whether protocol version 4 was active at the node of source when that request was sent.
+func (c *checker) isAfterVersion4Entry(source *origin) bool {
+	return c.version4Position < min(c.getKnownSize(source), int64(len(c.ledger)))
+}
+
+func (e *entry) isPaidFrom(position int64) bool {
+	return e != nil && e.position >= position && (e.status == client.StatusFinal || e.status == client.StatusReserved)
+}
+
+// checkFence requires that payment, which token sent, does not pay after that token's revocation has succeeded.
+func (c *checker) checkFence(token tokenReport, payment *response) {
+	if item := c.entriesByID[payment.request.id]; token.revokedSize > 0 && c.isAfterVersion4Entry(payment.origin) {
+		c.assertTrue(!item.isPaidFrom(token.revokedSize), payment.origin, "%v follows the revocation of its token at size %d", item, token.revokedSize)
+	}
+}
+
+// checkCutoffs requires that nothing that a node acknowledged before the revocation of a payment key pays after it.
+func (c *checker) checkCutoffs() {
+	for index := range c.responses {
+		sent := &c.responses[index]
+		revocation := c.keyRevocations[sent.request.getDebtor()]
+		if revocation == nil || revocation.position < c.version4Position || !sent.isAcknowledged() {
+			continue
+		}
+		// The chain block of the revocation still executes under the old key.
+		if item := c.entriesByID[sent.request.id]; sent.receivedAt.Add(clockError).Before(time.UnixMilli(revocation.executedAtMs)) {
+			c.assertTrue(!item.isPaidFrom(revocation.position) || item.executedAtMs == revocation.executedAtMs, sent.origin, "%v follows the revocation %v", item, revocation)
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package promisecheck
+
+import (
+	"slices"
+	"testing"
+	"unique"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+)
+
+// The positions of the two rejected transfers in newFenceRecord.
+const fencedPosition, cutOffPosition = 3, 6
+
+// newFenceRecord returns a history in which a fence ends one pending transfer, and a revocation of the payment key another.
+func newFenceRecord() *record {
+	own := unique.Make(accountName{"member-000", "a", "USD"})
+	r := &record{loadStart: testStart, nodeCount: 2, memberCount: 1, honestMembers: []int{0}, rotationSizes: map[int]int64{0: cutOffPosition}}
+	r.faults = []labnet.Fault{{Action: labnet.ActionRevoke, Members: []int{0}}}
+	for position, kind := range []string{kindCancellation, kindFence, kindTokenRevocation, kindTransfer, kindGovernance, kindGovernance, kindTransfer} {
+		item := state{content: content{id: uuid.UUID{byte(position)}, debit: own, credit: own}, position: int64(position), executedAtMs: getTime(5 * position).UnixMilli()}
+		if kind == kindTransfer {
+			item.status, item.reason = client.StatusRejected, "DS02"
+			r.responses = append(r.responses, response{origin: newOrigin(0, 3), request: item.content, state: state{content: item.content, status: client.StatusPending}})
+		} else {
+			item.details = unique.Make(details{kind: kind})
+		}
+		r.ledger = append(r.ledger, entry{state: item})
+	}
+	r.responses[0].secret = "secret"
+	r.tokens = []tokenReport{{secret: "secret", revocationSentAt: getTime(4), revocation: newOrigin(0, 11), revokedSize: fencedPosition}}
+	r.checkpoints = []checkpointReport{{newOrigin(0, 1), client.Checkpoint{LedgerSize: 1, Time: getTime(0), IsCurrent: true}}}
+	return r
+}
+
+func TestPaymentAfterItsFenceOrCutoffIsAViolation(t *testing.T) {
+	tokens := promises[slices.IndexFunc(promises, func(item promise) bool { return item.name == "tokens" })]
+	require.Zero(t, newChecker(newFenceRecord()).runCheck(tokens).ViolationCount)
+	requireViolations(t, tokens, newFenceRecord, map[string]func(*record){
+		"paid after the fence":  func(r *record) { r.ledger[fencedPosition].status = client.StatusFinal },
+		"paid after the cutoff": func(r *record) { r.ledger[cutOffPosition].status = client.StatusReserved },
+		"no fence":              func(r *record) { r.ledger[1].details = unique.Make(details{kind: kindPolicy}) },
+	})
+}
+
+func TestDS02NeedsAFenceOfItsTokenOrACutoff(t *testing.T) {
+	r := newFenceRecord()
+	for _, expected := range []bool{true, false} {
+		for _, position := range []int{fencedPosition, cutOffPosition} {
+			require.Equal(t, expected, newChecker(r).mayBeRevoked(&r.ledger[position]), "position %d", position)
+		}
+		r.responses[0].secret, r.faults = "", nil
+	}
+}
