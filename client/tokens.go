@@ -56,7 +56,7 @@ type Token struct {
 	CreatedAt  time.Time         `json:"created_at"`
 	CreatedBy  string            `json:"created_by"`
 	IsRevoked  bool              `json:"is_revoked"`
-	SpentToday map[string]string `json:"spent_today,omitempty" doc:"By currency with a daily limit, the sum that this node has admitted."`
+	SpentToday map[string]string `json:"spent_today,omitempty" doc:"By currency with a daily limit, the sum that this node has admitted, less the payments that ended unpaid."`
 }
 
 // TokenList is the response of GET /v1/tokens.
@@ -104,7 +104,8 @@ func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
 	return list.Tokens, err
 }
 
-// RevokeToken invalidates a token forever, and ends its event streams, waiting look-ups and downloads.
+// RevokeToken invalidates a token forever. It ends its pending operations, its signed counter legs, and its event streams,
+// waiting look-ups and downloads.
 func (c *Client) RevokeToken(ctx context.Context, name string) (Token, error) {
 	return fetchJSON[Token](ctx, c, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name)})
 }
@@ -115,7 +116,7 @@ func (c *Client) ListApprovals(ctx context.Context) ([]Approval, error) {
 	return list.Approvals, err
 }
 
-// DecideApproval sets the status of an approval to ApprovalApproved or ApprovalDeclined.
+// DecideApproval sets the status of an approval to ApprovalApproved or ApprovalDeclined. A decline cancels the payment's ID.
 func (c *Client) DecideApproval(ctx context.Context, approvalID, status string) (Approval, error) {
 	return postJSON[Approval](ctx, c, "/v1/approvals/"+url.PathEscape(approvalID), &ApprovalRequest{Status: status})
 }

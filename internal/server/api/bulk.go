@@ -164,7 +164,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
 	historyErr := s.checkIDHistory(batch, notSentBefore, s.Store.CheckIDCoverage(batch.Member))
 	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), historyErr, s.checkBatchDeadlines(batch), s.tryGovernanceAction(batch))
-	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginSignedSubmission(request, batch.Operations, options, refusal))
+	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginBatchSubmission(request, batch, options, refusal))
 	return s.writeResults(request.Context(), writer, results, options, readiness)
 }
 

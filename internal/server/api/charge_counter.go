@@ -26,7 +26,8 @@ const (
 // It reads nothing unless a valid token has a daily limit.
 type chargeCounter struct {
 	*Config
-	mutex sync.Mutex
+	batches batchCharges
+	mutex   sync.Mutex
 	// hasCountedPending is set once the sums include the payments that were pending at the node's start.
 	hasCountedPending bool
 }
@@ -55,6 +56,7 @@ func (c *chargeCounter) countCharges(ctx context.Context) error {
 	c.Tokens.ConfirmTime()
 	position, isFound := c.Tokens.FindUncountedPosition()
 	if !isFound {
+		c.batches.charges.Clear()
 		return nil
 	}
 	pending, err := c.listPendingPayments()
@@ -187,7 +189,10 @@ func (c *chargeCounter) describeEntryCharge(entry ledger.Entry) (tokenstore.Char
 		}
 		payment, event = reserved.Operation, tokenstore.ChargeReleased
 	}
-	charge := c.describeCharge(payment)
+	charge := c.batches.takeCharge(payment.GetKey(), entry.Outcome == protocol.OutcomeReserved)
+	if charge.Credential == nil {
+		charge = c.describeCharge(payment)
+	}
 	charge.Event, charge.Position = event, entry.Position
 	return charge, nil
 }

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -72,6 +74,16 @@ func TestCancelledAndExpiredTransfersReturnTheirAmountToTheDailyLimit(t *testing
 	sendRequest(node, "POST", "/v1/cancellations", encodeJSON(client.CancellationRequest{ID: cancelled.ID}))
 	require.Equal(t, "rejected DS02", finalizeTransfer(t, r.Ledger, node, cancelled.ID))
 	require.Equal(t, "50.00", getSpentToday(t, node))
+}
+
+func TestUnpaidRowOfAClientSignedBatchReturnsItsAmountToTheDailyLimit(t *testing.T) {
+	r, ctx, seed, misdirected := newLedgerAwayFromMidnight(t), t.Context(), protocoltest.GetSeed(0, "payment"), newTransfer("30")
+	r.StartFinalizing()
+	misdirected.CreditAccount = "unknown"
+	signer := must(client.NewSigner(must(r.debtor.GetNetwork(ctx)), remitter, ed25519.NewKeyFromSeed(seed[:])))
+	clerk := connectWithLimit(t, r.Nodes[0], client.TokenLimit{Daily: "100"})
+	must(clerk.SubmitBatch(ctx, must(signer.SignTransfers(misdirected, newTransfer("50")))[0], untilTerminal))
+	require.Equal(t, "50.00", getSpentToday(t, r.Nodes[0]))
 }
 
 func TestOverwrittenTokensDirectoryForgetsNoSpending(t *testing.T) {

@@ -38,11 +38,14 @@ type Charge struct {
 	Currency   protocol.CurrencyCode
 }
 
+// HasDailyLimit reports whether the payments of t have charges.
+func (t *Token) HasDailyLimit() bool { return len(t.listUsageKeys()) > 0 }
+
 // EncodeCredential returns the credential for the operations of a request of token. It must precede BeginSpending, so that the
 // credential names no later day than that of the charge.
 func (s *Store) EncodeCredential(token *Token) []byte {
 	credential := token.credential
-	if len(token.listUsageKeys()) > 0 {
+	if token.HasDailyLimit() {
 		credential.NodeData = s.encodeChargeData(getDay(s.config.GetLedgerTime()))
 	}
 	return credential.AppendTo(nil)

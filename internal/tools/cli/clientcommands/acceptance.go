@@ -128,6 +128,7 @@ func describeDetails(operation *client.Operation) []field {
 		{"Incoming", formatPolicy(operation.Incoming, operation.TimeoutSeconds)},
 		{"Original", formatAccount(operation.OriginalDebtor, operation.OriginalID)},
 		{"Returned", operation.ReturnedAmount},
+		{"Settle by", formatTime(operation.SettleBy)},
 		{"Decide by", formatTime(operation.DecisionDeadline)},
 	}
 	if operation.DecisionPosition != nil {
