@@ -13,23 +13,31 @@ const (
 	maxParityCount = 20
 	// targetFailureProbability is the accepted share of messages that need a retransmission under independent loss.
 	targetFailureProbability = 0.001
-	// The parity assumes lossSafetyFactor times the measured random loss, and at least minAssumedLossRatio.
-	lossSafetyFactor    = 1.3
-	minAssumedLossRatio = 0.01
+	// The parity assumes lossSafetyFactor times the measured random loss.
+	lossSafetyFactor = 1.3
+	// Unless the link is full, the parity is ready for minAssumedLossRatio before that has been measured.
+	minAssumedLossRatio = 0.008
 )
 
 // layout divides a message into groupCount Reed-Solomon groups of dataCount symbols. The end is padded with zeros.
-type layout struct{ groupCount, dataCount int }
+type layout struct{ groupCount, dataCount, symbolSizeBytes int }
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 func computeLayout(sizeBytes int) layout {
-	symbolCount := (sizeBytes + symbolSizeBytes - 1) / symbolSizeBytes
-	groupCount := (symbolCount + maxDataCount - 1) / maxDataCount
-	return layout{groupCount, (symbolCount + groupCount - 1) / groupCount}
+	const alignmentBytes = 64 // For the SIMD coder.
+	symbolCount := divideRoundingUp(sizeBytes, maxSymbolSizeBytes)
+	if symbolCount == 1 {
+		return layout{1, 1, sizeBytes}
+	}
+	groupCount := divideRoundingUp(symbolCount, maxDataCount)
+	dataCount := divideRoundingUp(symbolCount, groupCount)
+	return layout{groupCount, dataCount, divideRoundingUp(sizeBytes, groupCount*dataCount*alignmentBytes) * alignmentBytes}
 }
 
 // computeParityCount returns the parity symbols per group that achieve targetFailureProbability.
 func (l layout) computeParityCount(randomLossRatio float64) (parityCount int) {
-	lossRatio := max(minAssumedLossRatio, lossSafetyFactor*randomLossRatio)
+	lossRatio := lossSafetyFactor * randomLossRatio
 	term := math.Pow(1-lossRatio, float64(l.dataCount)) // The terms are those of the negative binomial distribution.
 	for sum := term; (1-sum)*float64(l.groupCount) > targetFailureProbability && parityCount < maxParityCount; sum += term {
 		parityCount++
@@ -70,8 +78,8 @@ type Message struct {
 func NewMessage(class Class, payload []byte) *Message {
 	m := &Message{layout: computeLayout(len(payload)), class: class, payload: payload}
 	if m.dataCount > 1 {
-		tailOffset := len(payload) / symbolSizeBytes * symbolSizeBytes
-		m.paddedTail = make([]byte, m.groupCount*m.dataCount*symbolSizeBytes-tailOffset)
+		tailOffset := len(payload) / m.symbolSizeBytes * m.symbolSizeBytes
+		m.paddedTail = make([]byte, m.groupCount*m.dataCount*m.symbolSizeBytes-tailOffset)
 		copy(m.paddedTail, payload[tailOffset:])
 	}
 	return m
@@ -79,26 +87,27 @@ func NewMessage(class Class, payload []byte) *Message {
 
 // getSymbol takes a result of encodeParity. Every symbol of a message of one symbol is the unpadded payload.
 func (m *Message) getSymbol(parity []byte, groupIndex, symbolIndex int) []byte {
-	offset, tailOffset := (groupIndex*m.dataCount+symbolIndex)*symbolSizeBytes, len(m.payload)/symbolSizeBytes*symbolSizeBytes
+	offset := (groupIndex*m.dataCount + symbolIndex) * m.symbolSizeBytes
+	tailOffset := len(m.payload) / m.symbolSizeBytes * m.symbolSizeBytes
 	switch {
 	case m.dataCount == 1:
 		return m.payload
 	case symbolIndex >= m.dataCount:
-		return parity[((symbolIndex-m.dataCount)*m.groupCount+groupIndex)*symbolSizeBytes:][:symbolSizeBytes]
+		return parity[((symbolIndex-m.dataCount)*m.groupCount+groupIndex)*m.symbolSizeBytes:][:m.symbolSizeBytes]
 	case offset >= tailOffset:
-		return m.paddedTail[offset-tailOffset:][:symbolSizeBytes]
+		return m.paddedTail[offset-tailOffset:][:m.symbolSizeBytes]
 	}
-	return m.payload[offset:][:symbolSizeBytes]
+	return m.payload[offset:][:m.symbolSizeBytes]
 }
 
 // encodeParity returns at least parityCount symbols per group.
 func (m *Message) encodeParity(parityCount int) []byte {
-	if m.dataCount == 1 || len(m.parity) >= parityCount*m.groupCount*symbolSizeBytes {
+	if m.dataCount == 1 || len(m.parity) >= parityCount*m.groupCount*m.symbolSizeBytes {
 		return m.parity
 	}
 	const parityStep = 4 // The rounding lets recipients with similar loss share one encoding.
 	parityCount = (parityCount + parityStep - 1) / parityStep * parityStep
-	m.parity = make([]byte, parityCount*m.groupCount*symbolSizeBytes)
+	m.parity = make([]byte, parityCount*m.groupCount*m.symbolSizeBytes)
 	symbols := make([][]byte, m.dataCount+parityCount)
 	for groupIndex := range m.groupCount {
 		for symbolIndex := range symbols {
@@ -113,22 +122,22 @@ func (m *Message) encodeParity(parityCount int) []byte {
 
 // receivedSymbol is a pooled copy of a symbol of a message with several.
 type receivedSymbol struct {
-	data        *[symbolSizeBytes]byte
+	data        *[maxSymbolSizeBytes]byte
 	symbolIndex uint8
 }
 
 // decodeGroup fills output, which has the size of the group's data, from as many distinct symbols as the group has data symbols.
 func decodeGroup(output []byte, received []receivedSymbol) {
-	dataCount, needsDecoding := len(received), false
+	dataCount, symbolSizeBytes, needsDecoding := len(received), len(output)/len(received), false
 	symbols := make([][]byte, dataCount+maxParityCount)
 	for index := range dataCount { // The decoder writes a missing symbol into the capacity of its empty slice.
 		symbols[index] = output[index*symbolSizeBytes:][:0:symbolSizeBytes]
 	}
 	for _, symbol := range received {
 		if int(symbol.symbolIndex) < dataCount {
-			symbols[symbol.symbolIndex] = append(symbols[symbol.symbolIndex], symbol.data[:]...)
+			symbols[symbol.symbolIndex] = append(symbols[symbol.symbolIndex], symbol.data[:symbolSizeBytes]...)
 		} else {
-			symbols[symbol.symbolIndex], needsDecoding = symbol.data[:], true
+			symbols[symbol.symbolIndex], needsDecoding = symbol.data[:symbolSizeBytes], true
 		}
 	}
 	if needsDecoding {

@@ -149,8 +149,8 @@ func (e *Endpoint) receivePackets() {
 
 // OpenSession returns a session in StatePassive. The caller must close it.
 func (e *Endpoint) OpenSession(config SessionConfig) (session *Session, err error) {
-	e.updateEngine(func(time.Duration) {
-		if session, err = e.engine.openSession(config); err == nil {
+	e.updateEngine(func(now time.Duration) {
+		if session, err = e.engine.openSession(config, now); err == nil {
 			session.endpoint = e
 		}
 	})

@@ -20,6 +20,8 @@ const (
 	referencePingCount = 5
 	// A session counts in isLossShared for bulkMemory after it queued a message of several symbols.
 	bulkMemory = 10 * time.Second
+	// A timer that is minPauseDuration late shows that the process was paused.
+	minPauseDuration = 200 * time.Millisecond
 )
 
 // engine is the state of an endpoint. It performs no I/O and reads no clock, so tests run it in virtual time.
@@ -37,6 +39,8 @@ type engine struct {
 	unchargedBytes int                 // Sent, but not yet reported to the pacer.
 	wakeAt         time.Duration       // When writeBatch must run next.
 	queuedBytes    int
+	// resumedAt is the end of the last pause of this process, during which it could send no probe.
+	resumedAt time.Duration
 	// lateUntil is when the lateness of Endpoint.GetUplink has decayed to zero.
 	lateUntil time.Duration
 	// burstLossUntil is set when a path without congestion has lost burstLossCount packets in a row.
@@ -78,6 +82,9 @@ func (e *engine) isLossShared(now time.Duration) bool {
 // writeBatch runs the due timers, appends the due packets to batch, and sets wakeAt. The urgent packets of all
 // sessions precede the others, and do not wait for the pacer.
 func (e *engine) writeBatch(batch *sendBatch, now time.Duration) {
+	if now-e.wakeAt > minPauseDuration {
+		e.resumedAt = now
+	}
 	e.dropReassemblies(now)
 	for _, s := range e.sessions {
 		if s.controlDueAt <= now && batch.hasCapacity() {
@@ -100,7 +107,7 @@ func (e *engine) writeBatch(batch *sendBatch, now time.Duration) {
 	}
 	e.wakeAt = now + time.Second // For dropReassemblies.
 	for _, s := range e.sessions {
-		e.wakeAt = min(e.wakeAt, s.controlDueAt, max(s.bulkDueAt, e.uplinkReadyAt))
+		e.wakeAt = max(now, min(e.wakeAt, s.controlDueAt, max(s.bulkDueAt, e.uplinkReadyAt)))
 	}
 	e.aggregate.UpdateRate(now)
 	e.metrics.queuedBytes.Set(float64(e.queuedBytes))

@@ -11,7 +11,7 @@ import (
 
 func listSeedFrames(largestNumber uint64) [][]byte {
 	encodeSymbol := func(header symbolHeader) []byte {
-		return append(header.appendTo([]byte{byte(symbolFrame), 0, 1}), payloadPattern[:min(symbolSizeBytes, header.messageSizeBytes)]...)
+		return append(header.appendTo([]byte{byte(symbolFrame), 0, 1}), payloadPattern[:computeLayout(int(header.messageSizeBytes)).symbolSizeBytes]...)
 	}
 	sent := ack{
 		largestNumber: largestNumber, sentAt: time.Hour, timings: appendTiming(nil, 0, time.Millisecond),

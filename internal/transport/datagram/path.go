@@ -121,7 +121,7 @@ func (s *Session) checkPath(now time.Duration) time.Duration {
 	}
 	failsAt := unscheduled
 	if sentAt, isUnconfirmed := s.getUnconfirmedSince(); isUnconfirmed {
-		failsAt = sentAt + 2*s.getAckTimeout() + failureMargin
+		failsAt = min(max(sentAt, s.engine.resumedAt), sentAt+maxRoundTrip) + 2*s.getAckTimeout() + failureMargin
 	}
 	// Behind a firewall that throttles UDP, TCP may be much faster.
 	if now < failsAt && !s.hasExcessiveLoss && !s.controller.IsThrottled() {

@@ -41,7 +41,7 @@ type incomingGroup struct {
 	indexes symbolSet
 }
 
-var symbolPool = sync.Pool{New: func() any { return new([symbolSizeBytes]byte) }}
+var symbolPool = sync.Pool{New: func() any { return new([maxSymbolSizeBytes]byte) }}
 
 func (a *assembler) isBacklogged() bool {
 	return max(a.backlogs[ClassControl].sizeBytes, a.backlogs[ClassBulk].sizeBytes) >= backlogThresholdBytes
@@ -49,7 +49,7 @@ func (a *assembler) isBacklogged() bool {
 
 func (a *assembler) hasMemoryFor(header symbolHeader) bool {
 	return a.backlogs[header.class].sizeBytes < maxBacklogBytes &&
-		(header.messageSizeBytes <= symbolSizeBytes || a.incompleteBytes < maxSessionReassemblyBytes)
+		(header.messageSizeBytes <= maxSymbolSizeBytes || a.incompleteBytes < maxSessionReassemblyBytes)
 }
 
 // addSymbol takes a result of parseSymbol.
@@ -62,7 +62,7 @@ func (s *Session) addSymbol(header symbolHeader, symbol []byte, now time.Duratio
 		}
 	case s.endedMessages.containsNumber(header.messageID):
 		return nil
-	case header.messageSizeBytes <= symbolSizeBytes:
+	case header.messageSizeBytes <= maxSymbolSizeBytes:
 		s.endedMessages.addNumber(header.messageID)
 		s.queueDelivery(&reassembly{header: header, payload: bytes.Clone(symbol), chargedBytes: len(symbol) + messageOverheadBytes})
 		return nil
@@ -79,11 +79,11 @@ func (s *Session) addSymbol(header symbolHeader, symbol []byte, now time.Duratio
 	if len(group.symbols) == shape.dataCount || group.indexes.containsSymbol(header.symbolIndex) {
 		return nil
 	}
-	data := symbolPool.Get().(*[symbolSizeBytes]byte)
+	data := symbolPool.Get().(*[maxSymbolSizeBytes]byte)
 	copy(data[:], symbol)
 	group.symbols = append(group.symbols, receivedSymbol{data, header.symbolIndex})
 	group.indexes.addSymbol(header.symbolIndex)
-	s.chargeReassembly(message, symbolSizeBytes+symbolOverheadBytes)
+	s.chargeReassembly(message, maxSymbolSizeBytes+symbolOverheadBytes)
 	if len(group.symbols) == shape.dataCount {
 		if message.completeCount++; message.completeCount == shape.groupCount {
 			s.endReassembly(message)
@@ -154,7 +154,7 @@ func (r *reassembly) decodePayload() []byte {
 		return r.payload
 	}
 	shape := computeLayout(int(r.header.messageSizeBytes))
-	groupSizeBytes := shape.dataCount * symbolSizeBytes
+	groupSizeBytes := shape.dataCount * shape.symbolSizeBytes
 	payload := make([]byte, shape.groupCount*groupSizeBytes)
 	for groupIndex, group := range r.groups {
 		decodeGroup(payload[int(groupIndex)*groupSizeBytes:][:groupSizeBytes], group.symbols)

@@ -152,9 +152,9 @@ func (s *Session) handleAck(received *ack, receivedAt, now time.Duration) error 
 	s.unresolved = s.unresolved[resolvedCount:]
 	s.controller.UpdateRate(now)
 	s.engine.aggregate.UpdateRate(now)
-	s.publishEstimates()
+	s.publishEstimates(now)
 	s.scheduleQueues(now)
-	s.scheduleControl(s.getPingTime())
+	s.scheduleControl(max(now, s.getPingTime()))
 	return nil
 }
 
@@ -195,10 +195,18 @@ func (s *Session) reportDeliveries(packets []sentPacket, received *ack, now time
 	}
 }
 
-func (s *Session) publishEstimates() {
+func (s *Session) isLinkFull(now time.Duration) bool {
+	return s.controller.IsCongested(now) || s.engine.pacer.GetRate(s.engine.startTime.Add(now)) > 0
+}
+
+func (s *Session) publishEstimates(now time.Duration) {
 	rateWindowBytes := int(s.controller.GetRate() * (s.roundTripFilter.GetMinimum() + windowQueueDelay).Seconds())
 	s.windowBytes.Store(int64(max(minWindowBytes, min(initialWindowBytes+s.acknowledgedBytes, rateWindowBytes, maxWindowBytes))))
-	s.lossRatioBits.Store(math.Float64bits(s.controller.GetRandomLossRatio()))
+	lossRatio := s.controller.GetRandomLossRatio()
+	if !s.isLinkFull(now) {
+		lossRatio = max(lossRatio, minAssumedLossRatio)
+	}
+	s.lossRatioBits.Store(math.Float64bits(lossRatio))
 }
 
 func (s *Session) resolvePacket(packet *sentPacket, isLost bool, now time.Duration) {
@@ -257,7 +265,8 @@ func (s *Session) retransmitGroup(message *outgoingMessage, groupIndex int, now 
 		}
 	}
 	group.lost = symbolSet{}
-	if message.retransmittedCount > maxRetransmissionFactor*(message.dataCount+message.parityCount)*message.groupCount {
+	symbolCount := (message.dataCount + message.parityCount) * message.groupCount
+	if message.retransmittedCount > maxRetransmissionFactor*max(symbolCount, maxUrgentDataCount) {
 		s.hasExcessiveLoss = true
 		s.scheduleControl(now)
 	}

@@ -140,10 +140,15 @@ func (s *Session) getRank(now time.Duration) time.Duration {
 	return now + messageTimeout // A repeat follows all other messages.
 }
 
-// queueRepeat follows the first transmission of message. Only a message of one packet is repeated on a full link.
+// queueRepeat follows the first transmission of message. A message of one packet is repeated if the link has
+// spare capacity or outages have occurred, and one of one group if both hold.
 func (s *Session) queueRepeat(message *outgoingMessage, now time.Duration) {
-	isCongested := s.controller.IsCongested(now) || s.engine.pacer.GetRate(s.engine.startTime.Add(now)) > 0
-	if message.dataCount > 1 && (message.groupCount > 1 || isCongested || now >= s.engine.burstLossUntil) {
+	hasCapacity, hasOutages := !s.isLinkFull(now), now < s.engine.burstLossUntil
+	isRepeated := hasCapacity || hasOutages
+	if message.dataCount > 1 {
+		isRepeated = hasCapacity && hasOutages && message.groupCount == 1
+	}
+	if !isRepeated {
 		return
 	}
 	dueAt := (now + s.roundTripFilter.GetMinimum()/4).Truncate(repeatGranularity) + repeatGranularity

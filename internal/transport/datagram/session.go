@@ -58,7 +58,7 @@ type Session struct {
 	state         atomic.Uint32
 	lastAckAtNs   atomic.Int64
 	windowBytes   atomic.Int64
-	lossRatioBits atomic.Uint64 // The float64 of Controller.GetRandomLossRatio.
+	lossRatioBits atomic.Uint64 // The float64 for layout.computeParityCount.
 
 	// Endpoint.mutex guards the rest.
 	sendKeys, receiveKeys *keySchedule
@@ -75,7 +75,7 @@ type Session struct {
 // maxInitialNumber bounds the random first packet number. A peer that does not receive at its address cannot acknowledge it.
 const maxInitialNumber = 1 << (generationBits - 1)
 
-func (e *engine) openSession(config SessionConfig) (*Session, error) {
+func (e *engine) openSession(config SessionConfig, now time.Duration) (*Session, error) {
 	s := &Session{engine: e, config: config, controller: ratecontrol.NewPathController()}
 	s.controlDueAt, s.bulkDueAt = unscheduled, unscheduled
 	var err error
@@ -91,7 +91,7 @@ func (e *engine) openSession(config SessionConfig) (*Session, error) {
 	s.nextNumber, s.ackDueAt = 1+e.random.Uint64N(maxInitialNumber), unscheduled
 	s.firstNumber, s.packetAllowance, s.incomplete = s.nextNumber, maxPacketBurstCount, map[uint64]*reassembly{}
 	s.drawSkippedNumber()
-	s.publishEstimates()
+	s.publishEstimates(now)
 	e.sessionsByID[s.receiveKeys.sessionID], e.sessions = s, append(e.sessions, s)
 	return s, nil
 }

@@ -27,7 +27,7 @@ func (p *modelPath) sealFrame(frameType frameType, body []byte) []byte {
 }
 
 func (p *modelPath) sealSymbol(header symbolHeader) []byte {
-	return p.sealFrame(symbolFrame, append(header.appendTo(nil), payloadPattern[:min(symbolSizeBytes, header.messageSizeBytes)]...))
+	return p.sealFrame(symbolFrame, append(header.appendTo(nil), payloadPattern[:computeLayout(int(header.messageSizeBytes)).symbolSizeBytes]...))
 }
 
 func TestEveryMessageArrivesOnceUnderLossReorderingAndDuplication(t *testing.T) {
@@ -42,8 +42,8 @@ func TestEveryMessageArrivesOnceUnderLossReorderingAndDuplication(t *testing.T) 
 		n.scheduleEvent(n.now+testDelay+time.Duration(n.random.IntN(50))*time.Millisecond, func() { n.hosts[to].receivePacket(late) })
 		return n.random.IntN(2) == 0
 	}
-	const groupSizeBytes = maxDataCount * symbolSizeBytes
-	sizesBytes := []int{8, symbolSizeBytes, symbolSizeBytes + 1, 2 * symbolSizeBytes, groupSizeBytes, groupSizeBytes + 1, 2 << 20}
+	const groupSizeBytes = maxDataCount * maxSymbolSizeBytes
+	sizesBytes := []int{8, maxSymbolSizeBytes, maxSymbolSizeBytes + 1, 2 * maxSymbolSizeBytes, groupSizeBytes, groupSizeBytes + 1, 2 << 20}
 	for range 200 {
 		sizesBytes = append(sizesBytes, 8+n.random.IntN(1<<n.random.IntN(18)))
 	}
@@ -315,9 +315,24 @@ func TestFalseLossReportsCauseBoundedRetransmissions(t *testing.T) {
 	t.Parallel()
 	n, sender, recipient := newPair(t)
 	recipient.incompleteBytes = maxSessionReassemblyBytes // The recipient acknowledges probes and votes, but no symbol of a block.
-	n.repeatEvery(20*time.Millisecond, func() { _ = n.sendMessage(0, 1, ClassControl, symbolSizeBytes) })
+	n.repeatEvery(20*time.Millisecond, func() { _ = n.sendMessage(0, 1, ClassControl, maxSymbolSizeBytes) })
 	require.NoError(t, n.sendMessage(0, 1, ClassBulk, 200_000))
 	n.runFor(messageTimeout)
 	require.Positive(t, sender.fallbackCount)
 	require.Less(t, readCounter(t, sender.engine.metrics.sentBytes[retransmittedPacket]), (maxRetransmissionFactor+1)*200_000.0)
+}
+
+func TestOwnPauseDoesNotFailThePath(t *testing.T) {
+	t.Parallel()
+	n, sender, recipient := newPair(t)
+	n.lossRatio = 1
+	require.NoError(t, n.sendMessage(0, 1, ClassBulk, 20_000))
+	n.runFor(100 * time.Millisecond)
+	n.lossRatio, n.hosts[0].scheduledAt = 0, 0 // No timer of host 0 fires.
+	n.runFor(1500 * time.Millisecond)
+	n.hosts[0].scheduledAt = unscheduled
+	n.hosts[0].scheduleSender()
+	n.runFor(time.Second)
+	require.Len(t, recipient.latencies, 1)
+	require.Zero(t, sender.fallbackCount)
 }

@@ -15,9 +15,9 @@ const (
 	tagSizeBytes          = 16
 	packetOverheadBytes   = packetHeaderSizeBytes + frameHeaderSizeBytes + tagSizeBytes
 	symbolHeaderSizeBytes = 16
-	// symbolSizeBytes is a multiple of 64 for the SIMD coder. A full packet fits an MTU of 1,280 under IPv4 and IPv6.
-	symbolSizeBytes     = 1152
-	fullPacketSizeBytes = packetOverheadBytes + symbolHeaderSizeBytes + symbolSizeBytes
+	// With maxSymbolSizeBytes, a full packet fits an MTU of 1,280 under IPv4 and IPv6.
+	maxSymbolSizeBytes  = 1152
+	fullPacketSizeBytes = packetOverheadBytes + symbolHeaderSizeBytes + maxSymbolSizeBytes
 	// networkOverheadBytes are the IPv4 and UDP headers, which the rate controllers count too.
 	networkOverheadBytes = 28
 
@@ -119,10 +119,13 @@ func parseSymbol(body []byte) (header symbolHeader, symbol []byte, err error) {
 		groupIndex: binary.BigEndian.Uint16(body[12:]), symbolIndex: body[14], class: Class(body[15]),
 	}
 	symbol = body[symbolHeaderSizeBytes:]
-	if header.messageSizeBytes > MaxMessageSizeBytes || len(symbol) != min(symbolSizeBytes, int(header.messageSizeBytes)) {
-		return header, nil, fmt.Errorf("a symbol of %d bytes is invalid for a message of %d bytes", len(symbol), header.messageSizeBytes)
+	if header.messageSizeBytes == 0 || header.messageSizeBytes > MaxMessageSizeBytes {
+		return header, nil, fmt.Errorf("message size %d is outside the range 1 to %d", header.messageSizeBytes, MaxMessageSizeBytes)
 	}
 	shape := computeLayout(int(header.messageSizeBytes))
+	if len(symbol) != shape.symbolSizeBytes {
+		return header, nil, fmt.Errorf("the symbol has %d bytes, expected %d", len(symbol), shape.symbolSizeBytes)
+	}
 	if header.messageID > maxSequenceNumber || header.class >= classCount ||
 		int(header.groupIndex) >= shape.groupCount || int(header.symbolIndex) >= shape.dataCount+maxParityCount {
 		return header, nil, fmt.Errorf("symbol header %+v is out of range", header)

@@ -58,7 +58,7 @@ var pathParameters = parameters{
 }
 
 var aggregateParameters = parameters{
-	initialRate: 300 * BytesPerMegabit, minRate: 4 * BytesPerMegabit, maxRate: 10_000 * BytesPerMegabit,
+	initialRate: 100 * BytesPerMegabit, minRate: 4 * BytesPerMegabit, maxRate: 10_000 * BytesPerMegabit,
 	minMildLossClaim: 0.5, minSampleBytes: 76_000,
 }
 
