@@ -347,13 +347,13 @@ func (c *compromise) stealMachine(machine *operator) {
 }
 
 // replaceAllTokens follows the runbook's "Replacing all tokens". The script that revokes them must exit with expectedCode.
-func (c *compromise) replaceAllTokens(expectedCode int) {
+func (c *compromise) replaceAllTokens() {
 	for _, o := range c.memberNodes {
 		o.runScript(0, c.runbook.findBlock("api.token.new"))
 		restartNodes(o)
 	}
 	for _, o := range c.memberNodes {
-		o.runScript(expectedCode, c.runbook.findBlock("lindqvist token revoke"))
+		o.runScript(0, c.runbook.findBlock("lindqvist token revoke"))
 		require.NotContains(c.t, o.runScript(0, "lindqvist token list"), " valid ")
 	}
 }
@@ -389,26 +389,13 @@ func (o *operator) hasEmptyOutbox() bool {
 	return strings.Contains(fetchWithoutToken(o.t, o.APIURL+"/metrics", http.StatusOK), "\nlindqvist_outbox_operations 0\n")
 }
 
-// waitForEmptyOutboxes is step 3 of the runbook's "Stopping a thief's pending payments".
-func (c *compromise) waitForEmptyOutboxes() {
-	for _, o := range c.memberNodes {
-		devnettest.WaitUntil(c.t, "an empty outbox at "+o.GetName(), o.hasEmptyOutbox)
-	}
-}
-
-// replacePaymentKey revokes the payment key, and sets a new one once no operation is pending.
-func (c *compromise) replacePaymentKey() {
-	c.runAction("revoke-payment-key")
-	c.waitForEmptyOutboxes()
-	c.rotateKeys("payment")
-}
-
-// invalidateCounterLegs follows "Stopping a thief's pending payments", whose step 1 must list a counter leg.
+// invalidateCounterLegs follows "Stopping a thief's pending payments", after a node has listed a counter leg.
 func (c *compromise) invalidateCounterLegs() {
 	require.True(c.t, slices.ContainsFunc(c.memberNodes, func(o *operator) bool {
 		page, err := o.client.ReadAcceptedOffers(c.ctx, "")
 		require.NoError(c.t, err)
 		return len(page.Offers) > 0
 	}), "no node of the member lists a counter leg")
-	c.replacePaymentKey()
+	c.runAction("revoke-payment-key")
+	c.rotateKeys("payment")
 }

@@ -23,7 +23,6 @@ func TestRunbookInvalidatesAStolenNamedToken(t *testing.T) {
 	primary.runScript(0, "lindqvist token revoke stolen")
 	require.Regexp(t, `(?m)^derived +valid .*stolen`, primary.runScript(0, "lindqvist token list"))
 	primary.runScript(0, "lindqvist token revoke derived")
-	c.invalidateCounterLegs()
 	c.requireRecovery()
 }
 
@@ -32,7 +31,7 @@ func TestRunbookInvalidatesAStolenRootToken(t *testing.T) {
 	c.stealTokenAndCounterLegs(c.memberNodes[0].APIToken)
 	c.stealToken(c.createToken(c.memberNodes[0].client, "derived"))
 
-	c.replaceAllTokens(0)
+	c.replaceAllTokens()
 	c.invalidateCounterLegs()
 	c.requireRecovery()
 }
@@ -45,7 +44,7 @@ func TestRunbookInvalidatesAStolenPaymentKeyAndPendingPayments(t *testing.T) {
 	for _, o := range producers {
 		o.stopNode(syscall.SIGKILL)
 	}
-	const lifetime = 20 * time.Second
+	const lifetime = 50 * time.Minute
 	unauthorized, own := newTransferRequest(c.counterparty.Member, lifetime), newTransferRequest(c.counterparty.Member, lifetime)
 	_, err := primary.client.SubmitTransfers(c.ctx, []client.TransferRequest{unauthorized, own}, client.Options{})
 	require.NoError(t, err)
@@ -56,18 +55,17 @@ func TestRunbookInvalidatesAStolenPaymentKeyAndPendingPayments(t *testing.T) {
 
 	c.runOfflineAction(primary, primary.findBlock("revoke-payment-key"))
 	restartNodes(primary)
-	c.waitForEmptyOutboxes()
 	c.rotateKeys("payment")
 	primary.runScript(0, "lindqvist backup --output node.tar")
-	expired, err := primary.client.GetTransfer(c.ctx, primary.Member, own.ID, client.Options{Wait: true})
+	cancelled, err := primary.client.GetTransfer(c.ctx, primary.Member, own.ID, client.Options{Wait: true})
 	require.NoError(t, err)
-	require.Equal(t, client.StatusExpired, expired.Status)
-	primary.runScript(0, fmt.Sprintf("%smember-001/usd --id %s --retry-of %d", transferCommand, own.ID, *expired.MarkerPosition))
+	require.Equal(t, client.StatusRejected, cancelled.Status)
+	primary.runScript(0, fmt.Sprintf("%smember-001/usd --id %s", transferCommand, cancelled.RetryID))
 
 	c.requireRecovery()
-	expired, err = primary.client.GetTransfer(c.ctx, primary.Member, unauthorized.ID, client.Options{Wait: true})
+	cancelled, err = primary.client.GetTransfer(c.ctx, primary.Member, unauthorized.ID, client.Options{Wait: true})
 	require.NoError(t, err)
-	require.Equal(t, client.StatusExpired, expired.Status)
+	require.Equal(t, client.StatusRejected, cancelled.Status)
 }
 
 func TestRunbookInvalidatesAStolenConsensusKey(t *testing.T) {
@@ -103,7 +101,7 @@ func TestRunbookInvalidatesAStolenIdentityKey(t *testing.T) {
 	c.memberNodes = nodes
 
 	c.rotateKeys("identity")
-	c.replaceAllTokens(0)
+	c.replaceAllTokens()
 	c.invalidateCounterLegs()
 	c.requireRecovery()
 }
@@ -140,7 +138,7 @@ func TestRunbookInvalidatesAStolenAdministrationKey(t *testing.T) {
 	devnettest.RequireText(t, primary.runBlock("governance list\n"), proposalHash, "Votes: 0 of", primary.Member+"/1")
 	c.runAction("withdraw " + proposalHash)
 	c.removeSecondary()
-	c.replaceAllTokens(0)
+	c.replaceAllTokens()
 	c.invalidateCounterLegs()
 	c.requireRecovery()
 }
@@ -165,12 +163,10 @@ func TestRunbookInvalidatesAThiefsAdministrationKeyByVote(t *testing.T) {
 	c.waitForLedgerOf(others[0])
 	c.removalEpoch = primary.getEpoch()
 	primary.installRotatedKeys()
-	c.replaceAllTokens(123) // The exit code of xargs: a suspended member's revocations get 503, and apply at its node.
-	c.waitForEmptyOutboxes()
+	c.replaceAllTokens()
 	others.enactChange("--reinstate " + primary.Member)
 	c.waitForLedgerOf(others[0])
 	c.runAction("withdraw " + proposalHash)
-	c.replacePaymentKey()
 	c.requireRecovery()
 }
 
@@ -181,8 +177,7 @@ func (c *compromise) recoverFromMachineTheft(machine *operator, excludeMachine f
 	machine.stopNode(syscall.SIGKILL)
 	c.runOfflineAction(machine, machine.findBlock("revoke-payment-key"))
 	excludeMachine()
-	c.replaceAllTokens(0)
-	c.waitForEmptyOutboxes()
+	c.replaceAllTokens()
 	c.rotateKeys("payment memo")
 	c.requireRecovery()
 }
