@@ -63,6 +63,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Fingerprints: equal payments under other IDs](fingerprints.md)
 - [Returns after the eviction of their total](evicted-returned-totals.md)
 - [What an acceptance costs its node](acceptance-cost.md)
+- [Deadlines in execution](deadlines.md)
 - [Quotas of entries and memory](ledger-quotas.md)
 - [Memo envelope](memo-envelope.md)
 - [Memos are not padded](memo-padding.md)
@@ -102,6 +103,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Remittances on a small and a large ledger](remittance-timings.md)
 - [Token limits that hold for a member with several nodes](token-limits.md)
 - [Revoking a token at every node of a member](token-revocation.md)
+- [Ending what a stolen token or key has already requested](fences.md)
 - [Client failover](client-failover.md)
 - [Verifying another member's node](failover-verification.md)
 - [Secondary nodes and failover within a member](secondary-nodes.md)

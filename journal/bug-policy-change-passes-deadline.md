@@ -8,7 +8,7 @@ and accepted 5 s after that time (G16). With an offset, the acceptance is refuse
 **Cause.** Only the debtor's command knows the time zone. `limitReservation` keeps the reservation from outlasting the deadline, but under the policy at the time of the plan.
 The creditor's `moveToEarliestZone` relies on that, and excludes every instant before the timeout.
 
-**Open.** These fixes were considered, and none was built:
+**Open in release 0.3.0.** These fixes were considered, and none was built:
 
 | Fix | Defect |
 |---|---|
@@ -17,4 +17,4 @@ The creditor's `moveToEarliestZone` relies on that, and excludes every instant b
 | The command adds the offset to the memo | Released programs refuse a new member of the memo, and a changed element makes a rerun with them a conflict. |
 | A public deadline in the transfer | It changes execution. |
 
-The expected-failure test is `TestKnownIssuesStillShow/policy-change-passes-deadline`.
+**Ended** by [protocol version 4](deadlines.md).

@@ -8,6 +8,6 @@
 
 **Done.** The runbook now has the member list its offers, and revoke the payment key if one is not its own. The script's control shows that this stops the leg.
 
-**Open.** The leg is in the other member's hands, so only a change of the ledger's rules could tie it to a token. A token's limits bound the amount.
+**Open in release 0.3.0.** The leg is in the other member's hands, so only a change of the ledger's rules could tie it to a token. A token's limits bound the amount.
 
-**Test.** The expected failure `TestKnownIssuesStillShow/revoked-token-offer-pays`.
+**Ended** by [protocol version 4](fences.md).

@@ -11,7 +11,7 @@
 **A suspended member** cannot revoke its payment key, so it could not follow those steps, and its reinstatement paid the held transfers. An independent tester (a model) found that, testing
 promotions and the runbook. The runbook now delays the reinstatement by `max_lifetime_ms`. In one run each on real processes, 2 of 2 pending transfers paid without that wait, and 0 of 4 with it.
 
-**Open.** No command cancels an attempt, so the member cannot pay for up to `max_lifetime_ms`. The node cannot drop them by itself: the thief and the member share the root token,
+**Open in release 0.3.0.** No command cancels an attempt, so the member cannot pay for up to `max_lifetime_ms`. The node cannot drop them by itself: the thief and the member share the root token,
 and the outbox's format does not record a named one. No fix of the node was built.
 
-**Test.** The expected failure `TestKnownIssuesStillShow/rotation-pays-stolen-transfers`.
+**Ended** by [protocol version 4](fences.md).

@@ -12,4 +12,6 @@ Found by an independent tester (a model), testing the ledger. The reproducer is 
 
 **Tried and undone.** A timeout also waited for a chain block whose anchor had passed the deadline. That covered the remainder. But on a healthy ledger every timeout then came late by the anchor's age, and a decision after the deadline applied, which `check-promises` forbids. No rule has both properties: a block cannot tell slow finality from the start of a stall. A threshold of 4 s only moves that boundary.
 
-**Tests.** `TestStallUsesNoneOfATimeoutInVersion3`. The original reproducer passes. The expected failure now stops only half of the signers.
+**Tests.** `TestStallUsesNoneOfATimeoutInVersion3`. The original reproducer passes.
+
+**Ended** by [protocol version 4](deadlines.md).

@@ -7,7 +7,7 @@ replaced the promoted node's keys. That node stalled, and the old machine paid. 
 
 **Cause.** An update names a node by its role, and the ledger resolves the role at execution. `checkPromotionOrder` runs only at admission, and reads only that node's outbox.
 
-**Open.** No fix was built. A check before each resend would not suffice: the returning node may not know of the promotion yet, and the signed batch may already be in a block or at a producer.
+**Open in release 0.3.0.** No fix was built. A check before each resend would not suffice: the returning node may not know of the promotion yet, and the signed batch may already be in a block or at a producer.
 Only the ledger can reject it reliably, which needs a new protocol version. The manual has the operator keep the failed node stopped until the action has expired.
 
-**Test.** The expected failure `TestKnownIssuesStillShow/stranded-update-changes-promoted-node` covers the rotation.
+**Ended** by [protocol version 4](fences.md).

@@ -38,6 +38,24 @@ hold, and the check took a missing hold for a missing limit.
 Sending the payment upon approval would save a request. But the submitter has received a refusal by then, and may have refunded its
 customer. So an approval only lets the repeat pass, which works alike for batches and counter legs.
 
+## Refunds and the recount
+
+On a simulated payday, 900 of 1,000 rows lacked funds. Their charges stayed, so 60,000 of payments exhausted a limit of 150,000. And a tokens directory that was overwritten
+in place with an older copy forgot both its sums and its declines.
+
+| Option | Why not |
+|---|---|
+| Charge a retry only once | A retry can have other content, and a refusal or timeout has none. |
+| The outbox reports each outcome to the store | A restart loses the link, a reservation ends after its record, and the copy stays wrong. |
+| The sum is only what the ledger shows | Pending payments are not in it, and neither is the share of each node. |
+| **The [credential](fences.md) of a charge names its day and node, and the node reads its member's entries** | Chosen. |
+
+The usage file stores each sum with the ledger size that it includes, so a refund counts once after any crash, and an old copy catches up from its own size. The paid amount, plus what is pending at the
+start, is a lower bound of the sum. Where a charge cannot be attributed, it stays: a counter leg that is never used, since its debtor can put any credential into a rejected exchange, and a payment
+that another node cancels without knowing it.
+
+A decline cancels the payment's ID. That cancellation holds no attempt, which would publish a payment that was never sent.
+
 ## Cost
 
 Three runs each, on a shared AMD EPYC at a load of over three processes per core. CPU includes the client and the ledger.

@@ -28,4 +28,4 @@ Only the last was built.
 ## What remains
 
 A node learns of an entry after a delay. One that is cut off notices that within about 2 s, and no checkpoint counts as current for more than 12 s. A transfer that it
-has acknowledged by then is paid, as every acknowledged transfer is. Reads stay available on a cut-off node, also to the revoked token.
+has acknowledged by then was paid, until protocol version 4 added [fences](fences.md). Reads stay available on a cut-off node, also to the revoked token.

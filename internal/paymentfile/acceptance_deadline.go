@@ -36,7 +36,8 @@ func FindDeadline(memo string, sentAt, timeoutAt time.Time) (deadline time.Time,
 }
 
 // moveToEarliestZone returns l, which was read in latestTimeZone, at the earliest instant that the debtor can have meant.
-// limitReservation excludes those before timeoutAt, so only a reservation that a stall has extended reaches the result.
+// Release 0.3.0, which states no settle_by, excludes those before timeoutAt, so
+// only a reservation that a stall has extended reaches the result.
 func (l timeLimit) moveToEarliestZone(timeoutAt time.Time) timeLimit {
 	if l.isUndated { // Its day depends on the time zone too.
 		l.instant = setDate(l.instant, timeoutAt.In(latestTimeZone).AddDate(0, 0, 1))

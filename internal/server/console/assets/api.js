@@ -59,6 +59,7 @@
  * @property {string} [retry_id]
  * @property {Payment} [payment]
  * @property {boolean} [is_memo_unreadable]
+ * @property {string} [settle_by]
  * @property {string} [decision_deadline]
  * @property {string} [returned_amount]
  * @property {string} [original_debtor]

@@ -41,6 +41,7 @@ function listFields(operation) {
     [isTentative ? "Position (can change)" : "Position", operation.position?.toString()],
     ["Ledger time", operation.time],
     [isTentative ? "Reason (can change)" : "Reason", joinParts([operation.reason, operation.reason_detail], ": ")],
+    ["Settle by", operation.settle_by],
     ["Retry ID", operation.retry_id],
     ["Decide by", operation.decision_deadline],
     ["Returned", operation.returned_amount],

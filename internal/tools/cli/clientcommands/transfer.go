@@ -29,6 +29,8 @@ func newTransferCommand() *cobra.Command {
 	paymentPath := command.Flags().String("payment", "", "JSON `FILE` with the parties, identifiers, charges and purpose, which only the two members can read")
 	command.MarkFlagsMutuallyExclusive("payment", "memo")
 	command.MarkFlagsMutuallyExclusive("payment", "file")
+	settleBy := command.Flags().String("settle-by", "", "RFC 3339 `TIME` after which the creditor cannot be credited, even if the transfer is reserved")
+	command.MarkFlagsMutuallyExclusive("settle-by", "file")
 	command.PreRunE = func(command *cobra.Command, _ []string) error {
 		if !command.Flags().Changed("file") && !file.shouldCancel {
 			usage.RequireFlags(command, "from", "to", "amount", "currency")
@@ -42,6 +44,9 @@ func newTransferCommand() *cobra.Command {
 		}
 		var err error
 		if transfer.Creditor, transfer.CreditAccount, err = parseDestination(*destination); err != nil {
+			return err
+		}
+		if transfer.SettleBy, err = parseTimeFlag("settle-by", *settleBy); err != nil {
 			return err
 		}
 		transfer.Payment, err = readPaymentDetails(*paymentPath)
