@@ -114,12 +114,6 @@ func (p *Payment) getType() *messageType {
 	return findMessageType(func(candidate *messageType) bool { return strings.HasPrefix(p.Definition, candidate.name) })
 }
 
-// FindEndToEndID returns the EndToEndId that memo states, or "".
-func FindEndToEndID(memo []byte) string {
-	endToEndID, _ := FindIdentifiers(memo)
-	return endToEndID
-}
-
 // FindIdentifiers returns the EndToEndId and the UETR that memo states, or "". It builds no other element, since it runs during commits.
 func FindIdentifiers(memo []byte) (endToEndID, uetr string) {
 	var content struct {

@@ -78,7 +78,7 @@ func TestMarkerNeverPassesForAPayment(t *testing.T) {
 	require.Equal(t, "expiry_marker", proven.Type)
 
 	withoutAttempt := s.commitOperation(*new(newScenarioTransfer(2, 500)).BuildExpiryMarker(0, false))
-	s.requireLookup("200 expired", *withoutAttempt.Operation, s.debtor)
+	s.requireLookup("404 retryable", *withoutAttempt.Operation, s.debtor)
 }
 
 func TestMarkerOfAMarkerLeavesTheTransferExpired(t *testing.T) {

@@ -58,10 +58,6 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 	if syncErr != nil {
 		return state, syncErr
 	}
-	// A marker without an attempt is all that remains of an expiry of protocol version 1, and payment files look it up.
-	if marker := resolution.Collision.Operation; !isPruned && marker != nil && marker.GetKey() == key && marker.DecodeExpiredAttempt() == nil {
-		return outbox.State{Operation: marker, Status: outbox.StatusExpired, Slot: resolution.Collision.Slot}, nil
-	}
 	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "this node knows no operation %s of %s up to ledger size %d; that does not mean that it failed",
 		key.ID, s.getMemberName(key.Member), head.Checkpoint.LedgerSize)
 	return state, s.describeAbsence(key, problem, err, s.describeCheckpoint(head, isCurrent))
