@@ -61,7 +61,7 @@ func (c *Core) produceIfDue(now time.Time) {
 				state.nextSlot++
 			}
 		}
-		if state.dueAt = c.getProductionTime(now, epoch, state.nextSlot); now.Before(state.dueAt) {
+		if state.dueAt = c.getProductionTime(now, state.nextSlot); now.Before(state.dueAt) {
 			return
 		}
 		state.lastSlot = state.nextSlot
@@ -69,7 +69,7 @@ func (c *Core) produceIfDue(now time.Time) {
 	}
 }
 
-func (c *Core) getProductionTime(now time.Time, epoch *protocol.Epoch, slot protocol.Slot) time.Time {
+func (c *Core) getProductionTime(now time.Time, slot protocol.Slot) time.Time {
 	startTime := c.selector.GetStartTime(slot)
 	if now.Before(startTime) {
 		return startTime

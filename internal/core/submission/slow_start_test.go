@@ -22,14 +22,14 @@ type windowedPeers struct {
 
 func (p *windowedPeers) GetSendWindow(protocol.MemberIndex) int { return p.windowBytes }
 
-func newWindowedHarness(t testing.TB, windowBytes int) *windowedPeers {
+func newWindowedHarness(windowBytes int) *windowedPeers {
 	peers := &windowedPeers{newHarness(), windowBytes}
 	peers.minRoundTripTime, peers.router.config.Peers = longRoundTrip, peers
 	return peers
 }
 
 func TestFileStartsWithMessagesThatFitTheSendWindows(t *testing.T) {
-	h := newWindowedHarness(t, coldWindowBytes)
+	h := newWindowedHarness(coldWindowBytes)
 	getLargestMessage := func() (sizeBytes int) {
 		h.runFor(time.Millisecond)
 		for _, sent := range h.router.dispatches {
@@ -45,14 +45,14 @@ func TestFileStartsWithMessagesThatFitTheSendWindows(t *testing.T) {
 }
 
 func TestFileDrainsThroughWindowsThatNeverGrow(t *testing.T) {
-	h := newWindowedHarness(t, 1448)
+	h := newWindowedHarness(1448)
 	h.submitTransfers(500, 2000)
 	require.Zero(t, requireDrained(t, h.harness).ResentBytes)
 }
 
 func TestSendDeadlineAllowsForTheSlowStart(t *testing.T) {
 	getLeadTime := func(windowBytes int) time.Duration {
-		h := newWindowedHarness(t, windowBytes)
+		h := newWindowedHarness(windowBytes)
 		h.router.history.schedule.HasPacketLoss = windowBytes < coldWindowBytes
 		found, isFound := h.router.findRoute(h.now, usage{SizeBytes: 7 * coldWindowBytes}, h.router.getRoom(), 0, nil, false, false)
 		require.True(t, isFound)
@@ -65,7 +65,7 @@ func TestSendDeadlineAllowsForTheSlowStart(t *testing.T) {
 
 func TestBatchInALargeBlockIsNotBypassedDuringTheSlowStart(t *testing.T) {
 	measureResendDelay := func(windowBytes int) time.Duration {
-		h := newWindowedHarness(t, 1<<20)
+		h := newWindowedHarness(1 << 20)
 		for producer := range protocol.MemberIndex(50) {
 			h.faults[producer] = faultPrivate
 		}

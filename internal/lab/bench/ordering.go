@@ -2,7 +2,7 @@ package bench
 
 import "math"
 
-// The metrics that show how much GHOSTDAG decides. Release 0.1.0 lacks all but the last.
+// The metrics that show how much GHOSTDAG decides.
 const (
 	metricNominatedViews   = "lindqvist_nominated_views_total"
 	metricCheckpoints      = "lindqvist_checkpoints_total"

@@ -94,7 +94,7 @@ func (m *machine) selectRivalParents(header *protocol.Header) {
 	}
 	var candidate *dag.Block
 	for block := findBest(func(block *dag.Block) bool { return !m.isColluder(block.Producer) }); block != anchorBlock; block = block.SelectedParent {
-		if m.canBeBypassed(block, header) {
+		if m.canBeBypassed(block) {
 			candidate = block
 		}
 	}
@@ -102,8 +102,8 @@ func (m *machine) selectRivalParents(header *protocol.Header) {
 	header.Parents = graph.SelectParents(rival, header.Anchor, header.Slot, nil)
 }
 
-// canBeBypassed reports whether honest signers may still vote against block when the block of header reaches them.
-func (m *machine) canBeBypassed(block *dag.Block, header *protocol.Header) bool {
+// canBeBypassed reports whether honest signers may still vote against block when a new block reaches them.
+func (m *machine) canBeBypassed(block *dag.Block) bool {
 	if m.hasPrivateAnchor() {
 		return true
 	}

@@ -136,7 +136,7 @@ func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 }
 
 func TestPreviousReleaseRefusesAnUpgradedDirectoryAndChangesNothing(t *testing.T) {
-	binary := testtier.RequireRelease(t, map[int]string{3: "0.2.0", 4: "0.3.0"}[node.DiskFormatVersion])
+	binary := testtier.RequireRelease(t, "0.3.0")
 	t.Parallel()
 	directory, _ := extractArchive(t, version3ArchivePath)
 	t.Run("upgrade", func(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -126,10 +126,12 @@ func (r *upgradeRun) sendReleasedRound(ctx context.Context, index int) error {
 	return nil
 }
 
-// repeatReleasedCommand runs the command again while its node is down, as the command's error tells a user to.
+// repeatReleasedCommand runs the command again while its node restarts, as the command's error tells a user to.
 func (r *upgradeRun) repeatReleasedCommand(ctx context.Context, index int, arguments ...string) error {
+	isRepeatable := regexp.MustCompile("repeat the command|connection refused|the node is syncing")
 	for ticks := time.Tick(100 * time.Millisecond); ; <-ticks {
-		if output, err := r.runCommand(ctx, r.releasedBinary, index, arguments...); err == nil || !strings.Contains(output, "connection refused") {
+		output, err := r.runCommand(ctx, r.releasedBinary, index, arguments...)
+		if err == nil || !isRepeatable.MatchString(output) {
 			return err
 		}
 	}

@@ -75,7 +75,7 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	voteDissemination := flags.String("vote-dissemination", voterelay.ModeAutomatic.String(), "set consensus.vote_dissemination: auto, direct or regional")
 	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "`NAMES` of the machines that run the host command, region by region")
 	flags.StringVar(&spec.HostNetwork, "host-network", "", "`NAME` of the real network between --hosts, which then emulate the rest of the scenario's delay and loss")
-	flags.StringVar(&spec.ReleasedBinary, "released-binary", "", "start the nodes with the lindqvist-lab of release 0.1.0 at `PATH`")
+	flags.StringVar(&spec.ReleasedBinary, "released-binary", "", "start the nodes with the lindqvist-lab of the previous release at `PATH`")
 	loadStart := flags.String("load-start", "", "with --hosts, the RFC 3339 `TIME` at which the load starts")
 	return func() (_ *bench.Plan, err error) {
 		if spec.VoteDissemination, err = voterelay.ParseMode(*voteDissemination); err != nil {

@@ -38,7 +38,7 @@ type Spec struct {
 	Packets *PacketOptions
 	// IsUneven selects GetUnevenRegionIndex, GetUnevenClockOffset and UnevenJitter, and CUBIC between Hosts.
 	IsUneven bool
-	// ReleasedBinary is the lindqvist-lab of release 0.1.0. Each node runs it until its ActionUpgrade.
+	// ReleasedBinary is the lindqvist-lab of the previous release. Each node runs it until its ActionUpgrade.
 	ReleasedBinary string
 	// StartTime is that of genesis. StartHost requires it.
 	StartTime  time.Time

@@ -19,7 +19,7 @@ import (
 )
 
 // DiskFormatVersion is the version of the data directory's layout and of every file in it.
-const DiskFormatVersion = 3
+const DiskFormatVersion = 4
 
 // The entries of a data directory.
 const (
@@ -91,6 +91,7 @@ func describeDirectory(config Config) diskformat.Directory {
 	// Each new disk format appends its migration, and raises DiskFormatVersion.
 	migrations := [DiskFormatVersion - 1]diskformat.Migration{
 		statestore.NewFormat2Migration(fs, filepath.Join(config.DataDirectory, stateDirectoryName), config.Logger),
+		diskformat.NewAdditiveMigration(),
 		diskformat.NewAdditiveMigration(),
 	}
 	return diskformat.Directory{FS: fs, Path: config.DataDirectory, GenesisHash: config.Genesis.ComputeHash(), Member: config.Member, Migrations: migrations[:]}

@@ -106,7 +106,7 @@ func TestOwnUnverifiableIDWaitsForItsCreditorsReport(t *testing.T) {
 }
 
 func TestCreditorThatWillNeverReportBlocksNoPayment(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+	runInCluster(t, func(t *testing.T, c *cluster, _ *fixture) {
 		c.nodes[1].config.AcceptsUnverifiableIDs = true
 		c.nodes[1].hasGap.Store(true)
 		requireResults(t, c.loseHistory(0, false).submitOperations(newTransfer(1, 5, c.getLedgerTimeMs()+60_000)), outbox.StatusPending)

@@ -113,8 +113,7 @@ func TestAttemptExpiresWhileTheNodeLacksThePaymentKey(t *testing.T) {
 	for name, key := range map[string]protocol.PublicKey{"revoked": {}, "replaced": protocoltest.GetSigner(0, "rotated payment").GetPublicKey()} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t, func(config *Config) {
-				})
+				f := newFixture(t)
 				transfer, unexpired := newTransfer(1, 5, f.getExpiryMs(rotationSlot+1)), newTransfer(2, 5, f.getExpiryMs(9999))
 				requireResults(t, f.submitOperations(transfer, unexpired), outbox.StatusPending, outbox.StatusPending)
 				f.commitPaymentKey(key)

@@ -180,7 +180,7 @@ func (f *changeFlags) addParameters(change *governance.Change, current *protocol
 	return ceremony.SetParameters(change.Parameters, f.parameters)
 }
 
-func (f *changeFlags) addQuotaWeights(change *governance.Change, current *protocol.Configuration) error {
+func (f *changeFlags) addQuotaWeights(change *governance.Change, _ *protocol.Configuration) error {
 	for _, text := range sortNames(f.quotaWeights) {
 		name, weightText, _ := strings.Cut(text, "=")
 		switch weight, err := strconv.ParseUint(weightText, 10, 16); {
