@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/go-json-experiment/json"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -33,6 +35,9 @@ type Options struct {
 	SkipDecisions bool
 	// OmitMemos leaves memos out of the response.
 	OmitMemos bool
+	// After, unless zero, is the ID of an earlier operation of the member. The items of a bulk request then execute after it.
+	// They get CodeUnknownPrecedingID if it is neither pending nor final at the node, as after a failover.
+	After uuid.UUID
 	// Position selects the entry of a receipt if its ID was retried before protocol version 4. The default is its outcome.
 	Position *uint64
 	// NotSentBefore is the caller's assurance to SubmitBatch that no ID of the batch was sent before this time.
@@ -56,6 +61,9 @@ func (c *Client) newOperationRequest(path string, allowFailover bool, options Op
 			request.waitTimeout = failoverWaitTimeout
 		}
 		request.query.Set("timeout", request.waitTimeout.String())
+	}
+	if options.After != uuid.Nil {
+		request.query.Set("after", options.After.String())
 	}
 	if options.OmitMemos {
 		request.query.Set("omit_memos", "true")

@@ -95,6 +95,7 @@ func (b *bulkRequest) takeOperations() []protocol.Operation {
 func (s *server) submitBulk(request *http.Request, bulk *bulkRequest) []outbox.Result {
 	operations := bulk.takeOperations()
 	options := s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal)
+	options.After = bulk.options.after
 	options.Authorize = bulk.postponeLaterTransfers(operations, options.Authorize)
 	results := s.Submissions.Submit(request.Context(), operations, options)
 	if len(results) < len(bulk.itemErrors) {
@@ -169,6 +170,9 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 }
 
 func checkUnusedExtensions(batch *protocol.Batch) error {
+	if _, hasSequence := batch.GetSequence(); hasSequence { // The node could not sign such a batch again once the ledger has dropped it.
+		return &operationbuilder.FieldError{Field: "batch", Reason: "FF01", Detail: "only a node may give a batch a sequence"}
+	}
 	if err := batch.CheckUnusedExtensions(); err != nil {
 		return &operationbuilder.FieldError{Field: "batch", Reason: "FF01", Detail: err.Error()}
 	}

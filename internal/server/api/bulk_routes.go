@@ -4,10 +4,14 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
+
+var afterParameter = queryParameter{"after", huma.TypeString, "The ID of a pending or final operation of the member. The items execute after it."}
 
 func (s *server) listBulkRoutes() []route {
 	transfers := bulkFormat[client.TransferRequest]{"transfers", protocol.KindTransfer, (*transferBuilder).buildTransfer}
@@ -25,7 +29,9 @@ func (s *server) listBulkRoutes() []route {
 // listRoutes returns the bulk route and the concurrent route, whose IDs end in idSuffix.
 func (f bulkFormat[T]) listRoutes(s *server, idSuffix string, request any) []route {
 	return []route{
-		newSubmissionRoute("submit"+idSuffix, "/v1/"+f.arrayName+"/bulk", "Submit up to 20,000 independent "+f.arrayName, f.newHandler(s, s.serveBulk), request, client.Results{}),
+		{id: "submit" + idSuffix, method: http.MethodPost, path: "/v1/" + f.arrayName + "/bulk",
+			summary: "Submit up to 20,000 " + f.arrayName + ", which execute in their order",
+			handle:  f.newHandler(s, s.serveBulk), parameters: append(slices.Clip(responseParameters), afterParameter), request: request, response: client.Results{}},
 		{id: "submitConcurrent" + idSuffix, method: http.MethodPost, path: "/v1/" + f.arrayName + "/concurrent",
 			summary: "Submit unordered " + f.arrayName + ", and stream each result when it is ready",
 			handle:  f.newHandler(s, s.serveConcurrently), parameters: responseParameters, request: request, lineData: client.IndexedResult{}},

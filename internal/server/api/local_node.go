@@ -133,6 +133,7 @@ func (n *localNode) submitItem(ctx context.Context, options client.Options, buil
 // submitItems returns one result per item, with errWaitEnded if options wait for one that is still open.
 func (n *localNode) submitItems(ctx context.Context, itemCount int, options client.Options, build func(index int) (protocol.Operation, error)) (_ []client.Result, waitErr error) {
 	bulk := bulkRequest{readiness: n.getReadiness(), options: n.convertOptions(options)}
+	bulk.options.after = options.After
 	for index := range itemCount {
 		bulk.addItem(build(index))
 	}

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 )
 
@@ -146,7 +148,8 @@ func (p *queryParser) parseTime(name string) time.Time {
 
 // responseOptions are the parameters of submissions and look-ups.
 type responseOptions struct {
-	waitTimeout time.Duration // Zero: respond at once.
+	after       protocol.OperationID // outbox.SubmitOptions.After.
+	waitTimeout time.Duration        // Zero: respond at once.
 	// waitDeadline ends the wait for the decision of a reserved transfer. Zero: do not wait for it.
 	waitDeadline time.Time
 	omitMemos    bool
@@ -159,6 +162,12 @@ func parseResponseOptions(request *http.Request) (responseOptions, error) {
 		var err error
 		if options.waitTimeout, err = time.ParseDuration(text); err != nil || options.waitTimeout < 0 || options.waitTimeout > maxWaitTimeout {
 			query.rejectParameter("timeout", "a duration such as 30s, up to "+maxWaitTimeout.String())
+		}
+	}
+	if query.Has("after") {
+		var err error
+		if options.after, err = operationbuilder.ParseID(query.Get("after")); err != nil {
+			query.rejectParameter("after", "a UUID")
 		}
 	}
 	switch query.Get("wait") {

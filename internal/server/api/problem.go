@@ -68,6 +68,10 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return newSignatureProblem("counter_leg.signature", err)
 	case errors.Is(err, outbox.ErrInvalidOperation):
 		return withReason("FF01", newProblem(http.StatusUnprocessableEntity, client.CodeMalformedRequest, "%v", err))
+	case errors.Is(err, outbox.ErrUnknownPrecedingID):
+		problem := newProblem(http.StatusConflict, client.CodeUnknownPrecedingID, "%v", err)
+		problem.Field = "after"
+		return problem
 	case errors.Is(err, outbox.ErrConflict):
 		problem := newProblem(http.StatusConflict, client.CodeIDConflict, "id: %v", err)
 		problem.Field = "id"
