@@ -52,7 +52,9 @@ in place with an older copy forgot both its sums and its declines.
 
 The usage file stores each sum with the ledger size that it includes, so a refund counts once after any crash, and an old copy catches up from its own size. The paid amount, plus what is pending at the
 start, is a lower bound of the sum. Where a charge cannot be attributed, it stays: a counter leg that is never used, since its debtor can put any credential into a rejected exchange, and a payment
-that another node cancels without knowing it.
+that another node cancels without knowing it. A client-signed payment cannot carry a credential, so its charge is kept only in memory.
+
+With the recount, requests of 1,000 transfers take 29 to 36 µs of CPU per transfer, against 30 to 34 µs under the root token (`BenchmarkDailyLimit`, three runs at a load of 100 on 32 cores).
 
 A decline cancels the payment's ID. That cancellation holds no attempt, which would publish a payment that was never sent.
 

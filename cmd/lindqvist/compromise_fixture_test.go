@@ -222,7 +222,11 @@ func (c *compromise) stealTokenAndCounterLegs(secret string) {
 	c.addSecretCheck(func(isValid bool) {
 		result, err := c.counterparty.client.SubmitExchange(c.ctx, exchangeByValidity[isValid], client.Options{Wait: true})
 		require.NoError(c.t, err)
-		c.requirePaymentResult(isValid, client.Result{Operation: &result}, "the counter leg is not signed")
+		refusalText := "the counter leg is not signed"
+		if result.Reason == "DS02" { // The payment key is unchanged.
+			refusalText = "its counter leg is revoked"
+		}
+		c.requirePaymentResult(isValid, client.Result{Operation: &result}, refusalText)
 	})
 }
 

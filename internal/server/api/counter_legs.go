@@ -2,12 +2,14 @@ package api
 
 import (
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Request) error {
@@ -37,8 +39,16 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 }
 
 // checkOfferExpiry refuses an exchange that the ledger could not tell from one that was agreed before the member's suspension.
+// That rule also needs every expiry to be within the maximum lifetime of a checkpoint that shows the member as active.
 func (s *server) checkOfferExpiry(exchange *protocol.Operation) error {
 	head := s.Store.GetHead()
+	lifetimeMs := s.Network.Timing.MaxLifetimeMs
+	if excessMs := exchange.ExpiresAtMs - s.Network.GetSlotTimeMs(head.Checkpoint.Slot) - lifetimeMs; excessMs > 0 {
+		if exchange.ExpiresAtMs <= s.GetTime().UnixMilli()+lifetimeMs {
+			return fmt.Errorf("%w, by %d ms", outbox.ErrExpiryAhead, excessMs)
+		}
+		return fmt.Errorf("%w: expires_at is beyond the maximum lifetime, by %d ms", outbox.ErrInvalidExpiry, excessMs)
+	}
 	minExpiryMs := head.GetMinCounterLegExpiryMs(s.Self, s.Network.Timing)
 	if exchange.ExpiresAtMs >= minExpiryMs || !head.Configuration.IsActive(s.Self) {
 		return nil
