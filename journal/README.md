@@ -108,6 +108,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Verifying another member's node](failover-verification.md)
 - [Secondary nodes and failover within a member](secondary-nodes.md)
 - [IDs for payments that state none](payment-file-ids.md)
+- [Manifests and the barrier](manifests.md)
+- [Files and commands of earlier releases](released-files.md)
 - [A whole pacs.008 in a memo](pacs008-memo.md)
 - [ISO 20022 over HTTP, party data and searches](iso20022.md)
 

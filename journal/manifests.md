@@ -1,0 +1,60 @@
+# Manifests and the barrier
+
+**Problem.** A row without an ID is identified by its file's reference and its ordinal. If a row moves while its first attempt is pending at another
+node, it pays under two ordinals. If the reference or the IDs change, the whole file pays again. Release 0.3.0 had one mechanism for each variant
+that had been found: segment labels, prerequisites of moved rows, revisions, tombstones, case spellings, similar references and a search for removed UETRs.
+Nine known issues remained, six of them double payments, each with a reproducer. Every mechanism decided from what one node had seen.
+
+**Decision.** A run finalizes a note with the count and digest of its rows before it sends a derived ID. The notes of a reference have consecutive IDs, so
+the ledger orders concurrent runs, and the loser plans again. A file may differ from the last manifest only once no ID of that manifest is unused.
+Other references and IDs are left to fingerprints. A run does not read again after its own manifest: if no ID was open, no other run can have sent one.
+
+A model of these rules ran random schedules with lagging nodes, variants, retries, refusals and cancellations. Each check is needed:
+
+| Rules | Schedules | Violations |
+|---|---|---|
+| All | 100,000 | 0 |
+| Without the wait for the manifest | 5,000 | 1,713 |
+| Without the check of open IDs | 5,000 | 2,267 |
+| Without the node's fingerprint search | 5,000 | 2,973 |
+| Without the fingerprint check in execution | 5,000 | 703 |
+
+The real command then made 1,800 runs of 150 files at a primary and its secondary, three of each file at a time, with moved, deleted and corrected rows, added IDs, two
+references, retries, timeouts and cancellations. 451 rows were paid, none twice. Execution rejected 35 rows that had passed their node's search.
+
+## Reports
+
+A rejection is permanent, but a row's report follows its retries, so a lagging node could report a paid row as rejected.
+
+| Option | Result |
+|---|---|
+| Announce retries and wait 4 s (0.3.0) | Wrong whenever a node lags longer. |
+| A barrier while planning, if the plan finds a failure | Rejected by reasoning. A node that lacks even the first attempt plans it as new, and gets the old rejection in response. |
+| A barrier after sending, if any result is unpaid | Chosen. It is one rule, and a dry run writes nothing. |
+
+A retry is acknowledged only by its final entry, so the barrier finds every acknowledged one. A reserved row takes the barrier too, because the timeout
+can leave no time for one after its release. No barrier shows another node's pending payment. A recall at a member with several nodes must therefore name
+its original's ID or message. A single node searches its own outbox, so its recalls need neither.
+
+## Cost
+
+Median wall time of five alternating runs, on devnets of 4 nodes. The 20 cores were shared, at a load average near 90, so only large differences mean anything.
+The new build also has fingerprints, whose share was not measured separately.
+
+| File | 0.3.0 | Manifests |
+|---|---|---|
+| 4 CSV rows | 0.74 s | 0.71 s |
+| 4 rejected rows | 0.55 s | 1.15 s |
+| Their rerun | 0.05 s | 0.40 s |
+| 20,000 CSV rows | 2.3 s | 3.7 s |
+| 20,000 pacs.008 transactions without UETRs | 7.1 s | 7.3 s |
+
+The manifest costs no latency, since it replaces the first row that 0.3.0 sent alone. A failure costs one finality. A large file is now uploaded once more, for the
+search for equal payments. Cancelling 48,000 rows took 26 s, with one request per ID.
+
+## Wrong guesses
+
+- Removing the first-row stage was meant only to delete code. It also ended the declined retry that blocked its file.
+- The search for equal payments was first made on version 3 too. A node of 0.3.0 lacks that route, so an upgraded command could not have sent anything through one.
+- That search first assumed a proxy limit of 1 MiB, although submissions adapt to lower ones. An existing test showed it.
+- A truncated CSV file was listed as a defect, and a mandatory total was considered. A file that ends at a row boundary is valid, so the command prints the count and sums instead.
