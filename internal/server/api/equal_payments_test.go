@@ -25,12 +25,12 @@ func newFileRow(origin string) client.TransferRequest {
 	return row
 }
 
-func requireProblem(t *testing.T, err error, status int, code string) *client.Problem {
+func requireProblem(t *testing.T, err error, status int, code string) client.Problem {
 	t.Helper()
 	problem, isProblem := errors.AsType[*client.Problem](err)
 	require.True(t, isProblem, "error %v", err)
 	require.Equal(t, []any{status, code, status == http.StatusServiceUnavailable}, []any{problem.Status, problem.Code, problem.IsRetryable}, problem.Detail)
-	return problem
+	return *problem
 }
 
 // finalizeOperation commits blocks until the operation of node's member with id is terminal.
@@ -44,7 +44,7 @@ func finalizeOperation(t *testing.T, ledger *apitest.Ledger, node *apitest.Node,
 }
 
 func TestEqualRowIsRefusedWithoutConsumingItsID(t *testing.T) {
-	r, first, second := newMessageLedger(t), newFileRow("january"), newFileRow("janaury")
+	r, first, second := newMessageLedger(t), newFileRow("january"), newFileRow("jan")
 	paid := r.expectState(client.StatusFinal, "")(r.debtor.SubmitTransfer(t.Context(), first, untilTerminal))
 	_, err := r.debtor.SubmitTransfer(t.Context(), second, untilTerminal)
 	problem := requireProblem(t, err, http.StatusConflict, client.CodeEqualPayment)
