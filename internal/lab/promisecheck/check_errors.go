@@ -2,6 +2,7 @@ package promisecheck
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -33,6 +34,17 @@ func (c *checker) isAfterKeyChange(source *origin, member int) bool {
 	return !changedAt.IsZero() && source.receivedAt.After(changedAt)
 }
 
+// refusesRevokedRecall reports whether operation is the refusal of a recall that a cutoff has ended.
+func (c *checker) refusesRevokedRecall(operation content) bool {
+	return operation.getKind() == kindRecallRefusal && slices.ContainsFunc(c.responses, func(sent response) bool {
+		if sent.request.getKind() != kindRecall || sent.request.getDetails().originalID != operation.getDetails().originalID {
+			return false
+		}
+		recall := c.entriesByID[sent.request.id]
+		return recall != nil && recall.reason == "DS02"
+	})
+}
+
 // hasCause reports whether the record explains the permanent error of item.
 func (c *checker) hasCause(item *response) bool {
 	switch {
@@ -46,6 +58,8 @@ func (c *checker) hasCause(item *response) bool {
 		return item.secret != "" // checkTokens requires a cause.
 	case item.problem.Field == "retry_of":
 		return item.hasRetryOf
+	case item.hasCode(client.CodeNotFinal) && c.refusesRevokedRecall(item.request):
+		return true
 	case item.hasCode(client.CodeNotFinal):
 		original := c.entriesByID[item.request.getDetails().originalID]
 		isDecidable := item.request.isDecision() && original != nil && original.status == client.StatusReserved
