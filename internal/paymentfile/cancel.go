@@ -57,7 +57,7 @@ func listCancellableIDs(ctx context.Context, reader attemptReader, file *File) (
 		} else if reference.last == nil && !hasAttempt(reference.rows) && len(file.derivedIndexes) == len(file.Payments) {
 			return nil, fmt.Errorf("nothing was sent under --reference %q", file.options.Reference)
 		}
-		ids, rows = append(ids, reference.listOpenIDs()...), slices.Concat(rows, reference.rows)
+		ids, rows = slices.Concat(ids, reference.listOpenIDs(), reference.listReleasedRetryIDs()), slices.Concat(rows, reference.rows)
 	}
 	for index := range rows {
 		if last := rows[index].last; last != nil && isInTransit(last.Status) {

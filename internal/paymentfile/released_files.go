@@ -76,7 +76,8 @@ func (h *referenceHistory) loadReleasedRetries(ctx context.Context, ordinal int)
 		if len(chain) == 0 {
 			row.releasedRetryID = id
 		}
-		if err != nil || len(chain) == 0 || isCancelled(chain[0]) { // See stopReleasedCommands.
+		// A cancellation by stopReleasedCommands must not replace the attempt whose retry ID the row uses.
+		if err != nil || len(chain) == 0 || (isCancelled(chain[0]) && isUnpaid(chain[len(chain)-1])) {
 			return err
 		}
 		row.addAttempts(chain)
@@ -179,16 +180,20 @@ func (f *File) computeSegmentLabel(ctx context.Context, node Node, indexes []int
 	return fmt.Sprintf("%s %.24s", label, digest), err
 }
 
+// listReleasedRetryIDs returns the IDs of the retries that an earlier release may have in transit.
+func (h *referenceHistory) listReleasedRetryIDs() (ids []string) {
+	for offset := range h.rows {
+		if id := h.rows[offset].releasedRetryID; id != "" && h.last == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // stopReleasedCommands precedes each manifest. It cancels the retries that an earlier release may have in transit. It also puts
 // a note under the content ID of the first row, since the commands of all three releases refuse a file if such an ID is used.
 func (h *referenceHistory) stopReleasedCommands(ctx context.Context, file *File) error {
-	var retryIDs []string
-	for offset := range h.rows {
-		if id := h.rows[offset].releasedRetryID; id != "" && h.last == nil {
-			retryIDs = append(retryIDs, id)
-		}
-	}
-	outcomes, err := cancelIDs(ctx, h.reader.node, retryIDs)
+	outcomes, err := cancelIDs(ctx, h.reader.node, h.listReleasedRetryIDs())
 	if err != nil {
 		return err
 	} else if slices.ContainsFunc(outcomes, func(outcome client.Result) bool { return !isCancelled(outcome.Operation) }) {

@@ -43,6 +43,7 @@ func TestRowFollowsBothItsRetryIDsAndThoseOfEarlierReleases(t *testing.T) {
 		"retry of a released one": {[]client.Operation{newRejection(secondID, "AM04"), newPayment("retry of " + secondID)}, "retry of " + secondID, ""},
 		"retry of the first ID":   {[]client.Operation{newRejection(secondID, "AM04"), newPayment("retry of " + firstID)}, "retry of " + firstID, ""},
 		"cancelled released ID":   {[]client.Operation{newRejection(secondID, "DS02")}, firstID, ""},
+		"retry of a cancelled ID": {[]client.Operation{newRejection(secondID, "DS02"), newPayment("retry of " + secondID)}, "retry of " + secondID, ""},
 		"both paid":               {[]client.Operation{newPayment(secondID), newPayment("retry of " + firstID)}, "retry of " + firstID, secondID},
 	} {
 		row := loadTestReference(t, "2030-01", append(test.later, newRejection(firstID, "AM04"))...).rows[0]

@@ -1,8 +1,6 @@
 package iso20022
 
 import (
-	"cmp"
-	"fmt"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -58,31 +56,6 @@ func decodeFormat1Memo(memo string) *format1Memo {
 		decoded.Details.SettlementDate = ""
 	}
 	return decoded
-}
-
-// DecodeFormat1Identity returns the MsgId, identifiers and settlement date in a memo of format 1 as one string, and the
-// hexadecimal SHA-256 of its file. Both are empty for any other memo.
-func DecodeFormat1Identity(memo string) (identity, fileHash string) {
-	decoded := decodeFormat1Memo(memo)
-	if decoded == nil {
-		return "", ""
-	}
-	details := &decoded.Details
-	return formatIdentity(decoded.MessageID, details.InstructionID, details.EndToEndID, details.TransactionID, details.SettlementDate), decoded.FileHash
-}
-
-// EncodeFormat1Identity returns the identity that DecodeFormat1Identity gives if release 0.1.0 sent p.
-func (p *Payment) EncodeFormat1Identity() string {
-	transaction := p.Transaction
-	return formatIdentity(p.GroupHeader.GetValue("MsgId"), transaction.GetValue("PmtId/InstrId"), transaction.GetValue("PmtId/EndToEndId"), transaction.GetValue("PmtId/TxId"),
-		cmp.Or(transaction.GetValue("IntrBkSttlmDt"), p.GroupHeader.GetValue("IntrBkSttlmDt")))
-}
-
-func formatIdentity(fields ...string) string {
-	for index, field := range fields {
-		fields[index] = strings.TrimSpace(field)
-	}
-	return fmt.Sprintf("%q", fields)
 }
 
 func (r *elementRule) permitsText(text string) bool {

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"github.com/google/uuid"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -56,7 +55,7 @@ func (n *localNode) PassBarrier(ctx context.Context) (client.Operation, error) {
 	sender.deadline, _ = ctx.Deadline()
 	timeoutErr := newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the note of the barrier is not final yet")
 	note, err := n.barrier.passRound(ctx, func() (client.Operation, error) {
-		note, err := sender.SubmitNote(ctx, client.NoteRequest{ID: uuid.NewString()}, client.Options{Wait: true})
+		note, err := sender.SubmitNote(ctx, client.NoteRequest{ID: protocol.NewDatedID().String()}, client.Options{Wait: true})
 		if note.Status != "" && (!note.Status.IsTerminal() || note.Position == nil) {
 			err = timeoutErr
 		}

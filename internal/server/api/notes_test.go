@@ -34,7 +34,7 @@ func TestNoteConsumesItsIDWithoutAnApprovalOrAnEvent(t *testing.T) {
 	transfer := must(node.Client.SubmitTransfer(t.Context(), newRemittance(), wait))
 	for event, err := range node.Client.StreamEvents(t.Context(), client.EventQuery{}) {
 		require.NoError(t, err)
-		require.Equal(t, transfer.ID, event.Operation.ID)
+		require.Equal(t, transfer.ID, event.ID)
 		break
 	}
 }

@@ -49,6 +49,7 @@ function listFields(operation) {
     ["Original", joinParts([operation.original_debtor, operation.original_id], "/")],
     ["Payer", describeParty(operation.payment?.debtor, operation.payment?.debtor_account)],
     ["Payee", describeParty(operation.payment?.creditor, operation.payment?.creditor_account)],
+    ["Label", operation.label],
     ["Memo", describeMemo(operation)],
   ];
 }

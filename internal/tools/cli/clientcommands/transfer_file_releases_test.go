@@ -1,6 +1,7 @@
 package clientcommands_test
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
@@ -154,4 +156,31 @@ func TestOnlyRowsWithAnIDAreSentBeforeVersion4(t *testing.T) {
 	startVersion3Ledger(t)
 	expectError(t, newAmountsCommand(t, "1"), "row 2: a payment without an id or UETR needs protocol version 4")
 	expectOutput(t, newFileCommand(t, addIDs(formatRows("1"))), "final")
+}
+
+func TestRetryOfAnEarlierReleaseInTransitPaysNoRowTwice(t *testing.T) {
+	for _, arrivesFirst := range []bool{false, true} {
+		ledger := startLedger(t, 1)
+		ledger.StartFinalizing()
+		network, err := ledger.Nodes[0].Client.GetNetwork(t.Context())
+		require.NoError(t, err)
+		formatReleasedAttempt := func(rejectionCount int) string {
+			fields := []string{"lindqvist payment file 2", network.GenesisHash, network.Member, "january", "1"}
+			hash := sha256.Sum256(codec.AppendList(nil, fields, func(field string, buffer []byte) []byte { return codec.AppendBytes(buffer, []byte(field)) }))
+			id := uuid.NewHash(sha256.New(), uuid.Nil, codec.AppendUint(hash[:], rejectionCount), 4)
+			return "transfer --from payroll --to member-001/usd --amount 1 --currency USD --id " + id.String()
+		}
+		expectOutput(t, "account open payroll --currency USD", "Status: final")
+		expectError(t, formatReleasedAttempt(0), "AM04")
+		expectOutput(t, "transfer --from usd --to member-000/payroll --amount 10 --currency USD --id "+transferID, "Status: final")
+		if position := getLedgerSize(t, ledger); arrivesFirst {
+			expectOutput(t, formatReleasedAttempt(1), "Status: final")
+			hideEntries(t, ledger, position, "/v1/cancellations")
+		}
+		expectOutput(t, newFileCommand(t, payrollHeader+"payroll,member-001,usd,1,USD,\n")+" --retry-rejected", "final")
+		if !arrivesFirst {
+			expectError(t, formatReleasedAttempt(1), "DS02")
+		}
+		expectOutput(t, "account payroll", "Balance: 9.00 USD")
+	}
 }
