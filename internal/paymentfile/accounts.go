@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/big"
 	"slices"
 
@@ -20,11 +19,10 @@ type accountUse struct {
 	member, account, currency string
 	absenceReason             string
 	paymentIndex              int
-	isCredited                bool
 	actualCurrency            string // Empty if the account does not exist.
 	requiresAcceptance        bool
 	isClosed                  bool
-	// balance is the lesser of the final and the tentative balance, minus the payments sent since.
+	// balance is the lesser of the final and the tentative balance. findUncoveredAccounts subtracts the open payments.
 	balance big.Rat
 }
 
@@ -45,7 +43,7 @@ func (p *Plan) checkCreditors() {
 }
 
 // checkAccounts looks up the accounts of the payments to send, because the ledger's rejection of a
-// wrong one would consume the payment's ID. Balances change, so they only decide where Send waits.
+// wrong one would consume the payment's ID. Balances change, so they refuse no payment.
 func (p *Plan) checkAccounts(ctx context.Context) error {
 	if p.file.getKind() != protocol.KindTransfer {
 		return nil // The accounts are those of the original.
@@ -68,14 +66,12 @@ func (p *Plan) checkAccounts(ctx context.Context) error {
 		if result := &p.Results[index]; result.isOpen() {
 			p.debitAccounts[result.DebitAccount] = addUse(index, p.file.network.Member, result.DebitAccount, "AC02")
 			p.creditAccounts[index] = addUse(index, result.Creditor, result.CreditAccount, "AC03")
-			p.creditAccounts[index].isCredited = true
 		}
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("the look-up of the accounts failed: %w", err)
 	}
 	for _, use := range uses {
-		p.mayReserve = p.mayReserve || (use.requiresAcceptance && use.isCredited)
 		if use.actualCurrency == "" {
 			p.addDefect(use.paymentIndex, iso20022.NewError(use.absenceReason, "account %s/%s does not exist", use.member, use.account))
 		} else if use.actualCurrency != use.currency {
@@ -98,39 +94,18 @@ func (p *Plan) CheckClosedAccounts() (err error) {
 	return err
 }
 
-// subtractDebits subtracts the payments at indexes from those of accounts that they debit, and returns the overdrawn ones.
-func (p *Plan) subtractDebits(indexes []int, accounts map[string]*accountUse) map[string]*accountUse {
-	overdrawn := map[string]*accountUse{}
-	for _, index := range indexes {
-		if use := accounts[p.Results[index].DebitAccount]; use != nil {
-			amount, _ := iso20022.ParseDecimal(p.Results[index].Amount) // setMoney formatted it.
-			use.balance.Sub(&use.balance, amount)
-			if use.balance.Sign() < 0 {
-				overdrawn[use.account] = use
+// findUncoveredAccounts returns the names of the accounts whose balances do not cover all payments of p.chunks.
+func (p *Plan) findUncoveredAccounts() map[string]bool {
+	uncovered := map[string]bool{}
+	for _, current := range p.chunks {
+		for _, index := range current.indexes {
+			if use := p.debitAccounts[p.Results[index].DebitAccount]; use != nil {
+				amount, _ := iso20022.ParseDecimal(p.Results[index].Amount) // setMoney formatted it.
+				uncovered[use.account] = use.balance.Sub(&use.balance, amount).Sign() < 0
 			}
 		}
 	}
-	return overdrawn
-}
-
-// findUncoveredAccounts returns the names of the accounts whose balances do not cover all payments of chunks.
-func (p *Plan) findUncoveredAccounts(chunks []*chunk) map[string]bool {
-	copies, uncovered := map[string]*accountUse{}, map[string]bool{}
-	for name, use := range p.debitAccounts {
-		copies[name] = &accountUse{account: name}
-		copies[name].balance.Set(&use.balance)
-	}
-	for _, current := range chunks {
-		for name := range p.subtractDebits(current.indexes, copies) {
-			uncovered[name] = true
-		}
-	}
 	return uncovered
-}
-
-func (p *Plan) reloadBalances(ctx context.Context, accounts map[string]*accountUse) error {
-	uses := slices.Collect(maps.Values(accounts))
-	return runConcurrently(ctx, lookupConcurrency, len(uses), func(ctx context.Context, index int) error { return uses[index].loadAccount(ctx, p.node) })
 }
 
 func (u *accountUse) loadAccount(ctx context.Context, node Node) error {

@@ -42,14 +42,10 @@ type Plan struct {
 	debitAccounts map[string]*accountUse
 	// creditAccounts is parallel to Results, and has the accounts that the open transfers credit.
 	creditAccounts []*accountUse
-	// mayReserve is set if an open transfer needs acceptance, so that the limit on open reservations can decide its outcome.
-	mayReserve bool
 	// uncoveredAccounts has the names of the debit accounts whose balances did not cover the open transfers when Send began.
 	uncoveredAccounts map[string]bool
 	// unapprovedResult is the first payment on one of those that needs an approval, or nil. No waiting request writes it.
 	unapprovedResult *Result
-	// isOrderDependent is set while Send submits a chunk whose order can change an outcome. No waiting request reads it.
-	isOrderDependent bool
 }
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends no payment.

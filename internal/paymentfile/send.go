@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json"
+	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -30,6 +31,11 @@ const (
 type chunk struct {
 	indexes   []int
 	sizeBytes int
+	// after is the ID of the last payment of an earlier chunk that was in transit, or zero.
+	after uuid.UUID
+	// finished is closed once the wait for the entries of the payments has ended with waitErr.
+	finished chan struct{}
+	waitErr  error
 }
 
 // splitIntoChunks divides the payments that have no terminal status.
@@ -44,7 +50,7 @@ func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
 			return nil, err
 		}
 		if current == nil || len(current.indexes) == maxChunkLength || current.sizeBytes+len(encoded) > maxChunkSizeBytes {
-			current = &chunk{}
+			current = &chunk{finished: make(chan struct{})}
 			chunks = append(chunks, current)
 		}
 		current.indexes, current.sizeBytes = append(current.indexes, index), current.sizeBytes+len(encoded)
@@ -58,7 +64,7 @@ type ReplanError struct{ error }
 func (e ReplanError) Unwrap() error { return e.error }
 
 // Send submits, in file order, the payments that have no terminal status, and with shouldWait waits for one. It always
-// waits for the manifest, for a retry, and for a request on whose outcome the next depends. It calls addProgress, possibly
+// waits for the manifest, for a retry, and for a request that the next one cannot follow. It calls addProgress, possibly
 // concurrently, with each count of payments that it finishes. Results is valid after any error but a ReplanError.
 func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count int)) (err error) {
 	if err = p.bindRows(ctx); err == nil {
@@ -119,46 +125,74 @@ func (p *Plan) sendChunks(ctx context.Context, shouldWait bool, addProgress func
 	addProgress(closedCount)
 	var waiters errgroup.Group
 	waiters.SetLimit(maxWaitingChunkCount)
-	var unawaited []*chunk
+	sentCount, awaitedCount := 0, 0
 	startWaiting := func() {
-		for _, sent := range unawaited {
+		for ; awaitedCount < sentCount; awaitedCount++ {
+			sent, earlier := p.chunks[awaitedCount], p.chunks[:awaitedCount]
 			waiters.Go(func() error {
-				err := p.submitChunk(ctx, sent.indexes, client.Options{Wait: true, SkipDecisions: true})
-				if err == nil {
+				defer close(sent.finished)
+				options := client.Options{Wait: true, SkipDecisions: true}
+				if sent.waitErr = p.submitInOrder(ctx, sent, options, func() error { return waitForChunks(earlier) }); sent.waitErr == nil {
 					addProgress(len(sent.indexes))
 				}
-				return err
+				return sent.waitErr
 			})
 		}
-		unawaited = nil
 	}
-	p.uncoveredAccounts = p.findUncoveredAccounts(p.chunks)
-	var overdrawn map[string]*accountUse
+	p.uncoveredAccounts = p.findUncoveredAccounts()
+	var after uuid.UUID
 	for _, current := range p.chunks {
-		// The node keeps the order only within one request. It changes no outcome while the balances cover every payment in transit, and none is reserved.
-		wasOverdrawn := len(overdrawn) > 0
-		overdrawn = p.subtractDebits(current.indexes, p.debitAccounts)
-		if wasOverdrawn || len(overdrawn) > 0 || p.mayReserve || p.unapprovedResult != nil {
-			startWaiting()
-			err = cmp.Or(waiters.Wait(), p.checkApprovals(), p.reloadBalances(ctx, overdrawn))
-			overdrawn = p.subtractDebits(current.indexes, overdrawn)
-		}
-		if err == nil {
-			p.isOrderDependent = len(overdrawn) > 0 || p.mayReserve
-			err = p.submitChunk(ctx, current.indexes, client.Options{})
+		current.after = after
+		if err = p.checkApprovals(); err == nil {
+			err = p.submitInOrder(ctx, current, client.Options{}, func() error {
+				startWaiting()
+				return waitForChunks(p.chunks[:sentCount])
+			})
 		}
 		if err != nil {
 			break
 		}
-		unawaited = append(unawaited, current)
-		if shouldWait {
+		for _, index := range current.indexes {
+			if isInTransit(p.Results[index].Status) {
+				after = uuid.MustParse(p.requests[index].ID)
+			}
+		}
+		if sentCount++; shouldWait {
 			startWaiting()
 		}
 	}
-	for _, sent := range unawaited {
+	for _, sent := range p.chunks[awaitedCount:sentCount] {
 		addProgress(len(sent.indexes))
 	}
 	return cmp.Or(err, waiters.Wait())
+}
+
+// submitInOrder submits current so that it executes after the earlier chunks. It calls waitForEarlier if the ledger
+// cannot ensure that: before protocol version 4, and at a node that lacks those chunks.
+func (p *Plan) submitInOrder(ctx context.Context, current *chunk, options client.Options, waitForEarlier func() error) error {
+	if current.after == uuid.Nil {
+		return p.submitChunk(ctx, current.indexes, options)
+	}
+	if p.file.getKind() == protocol.KindTransfer && p.file.network.ProtocolVersion >= protocol.Version4 {
+		following := options
+		following.After = current.after
+		if err := p.submitChunk(ctx, current.indexes, following); !client.HasCode(err, client.CodeUnknownPrecedingID) {
+			return err
+		}
+	}
+	if err := waitForEarlier(); err != nil {
+		return err
+	}
+	return p.submitChunk(ctx, current.indexes, options)
+}
+
+func waitForChunks(chunks []*chunk) error {
+	for _, sent := range chunks {
+		if <-sent.finished; sent.waitErr != nil {
+			return sent.waitErr
+		}
+	}
+	return nil
 }
 
 // repeatReserved updates the results of the reserved payments.
@@ -199,6 +233,9 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	for responseIndex, response := range responses {
 		result := &p.Results[indexes[responseIndex]]
 		result.setResponse(response)
+		if response.Error != nil && response.Error.Code == client.CodeUnknownPrecedingID { // The member's other node may hold the payment.
+			result.setOperation(&client.Operation{ID: result.ID, Status: StatusUnknown})
+		}
 		if !options.Wait && response.Error != nil && response.Error.Code == client.CodeApprovalRequired && p.usesUncoveredAccount(result) {
 			p.unapprovedResult = cmp.Or(p.unapprovedResult, result)
 		}
@@ -217,7 +254,7 @@ func (p *Plan) submitRequests(ctx context.Context, indexes []int, options client
 		return p.submitLinked(ctx, indexes, options)
 	}
 	requests := p.listRequests(indexes)
-	if !options.Wait && p.isOrderDependent {
+	if !options.Wait {
 		return p.node.SubmitOrderedTransfers(ctx, requests, options)
 	}
 	return p.node.SubmitTransfers(ctx, requests, options)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 
@@ -121,6 +122,9 @@ func (c *testChain) buildBlocks(t testing.TB, endsEpoch bool) (blocks []*protoco
 			}
 			batches = append(batches, signBatch(c.network.Configuration.Members[member].Keys.Payment, operations...))
 		}
+		if c.head.Configuration.IsVersion4() && slot <= parent.Slot+c.network.Timing.CountSlots(30_000) && len(batches) > 0 && len(batches[0].Operations) > 1 {
+			batches = slices.Concat(c.splitIntoSequence(t, batches[0]), batches[1:])
+		}
 		if endsEpoch && producer == 0 {
 			member := protocol.MemberIndex(c.head.Configuration.Number % testMemberCount)
 			action := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{Address: fmt.Sprintf("127.0.0.1:%d", 100+c.head.Height)}}
@@ -132,6 +136,19 @@ func (c *testChain) buildBlocks(t testing.TB, endsEpoch bool) (blocks []*protoco
 		blocks = append(blocks, block)
 	}
 	return blocks
+}
+
+// splitIntoSequence returns one batch per operation of whole, the last one first, so that the chain block resumes batches.
+func (c *testChain) splitIntoSequence(t testing.TB, whole *protocol.Batch) (batches []*protocol.Batch) {
+	for index := range slices.Backward(whole.Operations) {
+		sequence := protocol.Sequence{ID: protocol.SequenceID(whole.Digest[:]), Index: uint32(index)}
+		batch, err := protocol.BuildExtendedBatch(c.network.GenesisHash, whole.Key, whole.Reference,
+			protocol.Extensions(nil).ReplaceValue(protocol.ExtensionSequence, sequence.AppendTo(nil)), whole.Operations[index:index+1],
+			func([]byte) (protocol.Signature, error) { return protocol.Signature{}, nil })
+		require.NoError(t, err)
+		batches = append(batches, batch)
+	}
+	return batches
 }
 
 func (c *testChain) buildOperation(member protocol.MemberIndex, expiresAtMs int64) protocol.Operation {

@@ -2,6 +2,7 @@ package clientcommands_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -11,6 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
@@ -53,14 +59,38 @@ func TestIndependentRowsPassADefaultProxyWithoutWaiting(t *testing.T) {
 	expectOutput(t, "account usd", "Balance: 999400.00 USD")
 }
 
-func TestDependentRequestWaitsForTheEarlierOne(t *testing.T) {
+func TestEachRequestOfAFileFollowsThePreviousOne(t *testing.T) {
 	ledger := startLedger(t, 1)
-	submittedCount := startLimitingProxy(t, ledger.Nodes[0])
+	var lastID atomic.Pointer[string]
+	lastID.Store(new(""))
+	var requestCount atomic.Int64
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/transfers/bulk" {
+			body, err := io.ReadAll(request.Body)
+			var bulk client.BulkRequest
+			assert.NoError(t, cmp.Or(err, json.Unmarshal(body, &bulk)))
+			assert.Equal(t, *lastID.Swap(&bulk.Transfers[len(bulk.Transfers)-1].ID), request.URL.Query().Get("after"))
+			request.Body = io.NopCloser(bytes.NewReader(body))
+			requestCount.Add(1)
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	expectOutput(t, newFileCommand(t, "id,"+payrollHeader+formatLargeRows(1000, "usd"))+" --no-wait", "000000000999 pending")
+	require.EqualValues(t, 3, requestCount.Load())
+}
+
+// A node lacks the earlier request after a failover.
+func TestRequestWaitsForAnEarlierOneThatItsNodeLacks(t *testing.T) {
+	ledger := startLedger(t, 1)
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if query := request.URL.Query(); query.Has("after") {
+			query.Set("after", uuid.NewString())
+			request.URL.RawQuery = query.Encode()
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
 	send := newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-002,usd,999401,USD,\n"+formatLargeRows(600, "usd"))
 	expectError(t, send+" --no-wait --timeout 500ms", "is not known yet")
-	if actual := submittedCount.Load(); actual > 500 {
-		t.Errorf("expected one request before finality, actual %d transfers", actual)
-	}
 	ledger.StartFinalizing()
 	output, err := runCommand(t, send)
 	if !strings.Contains(output, "000000000599  rejected") || !strings.Contains(fmt.Sprint(err), "1 of 601 payments were not paid") {

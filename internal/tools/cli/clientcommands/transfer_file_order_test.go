@@ -6,9 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 // runWithApprovals returns the statuses of a run with a token that needs an approval above 10 USD, and those of the
@@ -40,15 +37,6 @@ func TestRowThatNeedsAnApprovalKeepsItsOrder(t *testing.T) {
 			require.True(t, strings.HasSuffix(second, testCase.expectedSecond), second)
 		})
 	}
-}
-
-func TestRequestToAnAccountWithAcceptanceWaitsForTheEarlierOne(t *testing.T) {
-	ledger := startLedger(t, 1)
-	policy := protocoltest.NewPolicy(1, 1, protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 600})
-	require.Equal(t, protocol.OutcomeApplied, ledger.CommitOperations(policy)[0].Outcome)
-	submittedCount := startLimitingProxy(t, ledger.Nodes[0])
-	expectError(t, newFileCommand(t, "id,"+payrollHeader+formatLargeRows(600, "usd"))+" --no-wait --timeout 2s", "is not known yet")
-	require.Less(t, submittedCount.Load(), int64(500))
 }
 
 func TestCorrectedRetryNeedsOnlyItsOwnApproval(t *testing.T) {
