@@ -46,3 +46,12 @@ migrates the rest. `TestOldLedgerIsReadOnlyUntilThePreviousReleaseActivatesVersi
 - **Relays save less than the test claimed.** With 45 signers they saved 29% of the messages, not half, since a region has five relays and not three. The test now has
   75 signers, of which a third are relays as before. The default uses relays from 60 signers on.
 - The tests of execution and storage ran on the latest version and on one old version, so version 3 would have lost its coverage. They now run on each.
+
+## The upgrade from 0.3.0
+
+Both runs had seven signers, on one machine that was overloaded by other work.
+
+- `bench --scenario upgrade` at 200 transfers/s had a p99 of 0.94 s before the upgrade, 5.16 s while nodes restarted and 0.98 s across the activation. Its history had no violation.
+- `mixed-faults-activation` now has secondary nodes. In the first of two runs, the nodes refused the proposal because a signer that had lost its disk 28 s earlier did not
+  count as voting yet. In the second, that signer voted again 7 s before the proposal, and the activation took 2.7 s. A recovery can wait 15 s for a view change, which
+  is the likely cause; the first run's logs were not kept. The schedule is unchanged.
