@@ -171,6 +171,8 @@ type request struct {
 
 	// endpoints, unless nil, continues the iteration of the call's earlier requests.
 	endpoints *endpointSelector
+	// checkUntrusted, unless nil, returns the reason not to send the request to a node that the client does not trust.
+	checkUntrusted func(Endpoint) error
 }
 
 // verifier reduces the response of an untrusted node to what that node proves, or fails.
@@ -189,7 +191,14 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 	for failureCount := 1; ; failureCount++ {
 		index, responseTimeout := selector.index, selector.getResponseTimeout(c.maxAttemptCount-failureCount)
 		endpoint := c.endpoints[index]
-		body, err := request.coalescer.fetchOnce(ctx, request, func() ([]byte, error) { return c.fetchOnce(ctx, endpoint, request, responseTimeout) })
+		body, err := request.coalescer.fetchOnce(ctx, request, func() ([]byte, error) {
+			if request.checkUntrusted != nil && !c.isTrusted(index) {
+				if err := request.checkUntrusted(endpoint); err != nil {
+					return nil, err
+				}
+			}
+			return c.fetchOnce(ctx, endpoint, request, responseTimeout)
+		})
 		switch {
 		case err == nil && c.isTrusted(index):
 			c.refreshTrustRoot(ctx)

@@ -38,7 +38,7 @@ func assertEqual[T comparable](t *testing.T, name string, expected, actual T) {
 }
 
 func newTransfer(memo string) client.TransferRequest {
-	return client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "1", Currency: "USD", Memo: memo}
+	return client.TransferRequest{ID: client.NewID(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "1", Currency: "USD", Memo: memo}
 }
 
 func getPaymentKey(member protocol.MemberIndex) ed25519.PrivateKey {

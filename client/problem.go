@@ -20,6 +20,7 @@ const (
 	CodeUnknownPrecedingID = "unknown_preceding_id"
 	CodeNotFinal           = "not_final"
 	CodeVersionNotActive   = "version_not_active"
+	CodeOutdatedSignature  = "outdated_signature"
 	CodeBatchRefused       = "batch_refused"
 	CodeRequestTooLarge    = "request_too_large"
 	CodeOverloaded         = "overloaded"

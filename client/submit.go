@@ -40,9 +40,6 @@ type Options struct {
 	After uuid.UUID
 	// Position selects the entry of a receipt if its ID was retried before protocol version 4. The default is its outcome.
 	Position *uint64
-	// NotSentBefore is the caller's assurance to SubmitBatch that no ID of the batch was sent before this time.
-	// Another member's node that lacks older IDs refuses a batch without it, since the ledger could pay one again.
-	NotSentBefore time.Time
 }
 
 // isWaiting reports whether a call goes on after a response with status.
@@ -173,7 +170,7 @@ func (c *Client) SubmitTransfers(ctx context.Context, transfers []TransferReques
 }
 
 // SubmitBatch sends a signed batch and returns one result per operation. When a node fails, refuses
-// or does not finalize the batch in time, the same bytes go to the next node.
+// or does not finalize the batch in time, the same bytes go to the next node. That needs IDs from NewID: see ErrUndatedID.
 func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Options) ([]Result, error) {
 	decoded, err := protocol.DecodeBatch(batch.Encoded)
 	if err != nil {
@@ -193,9 +190,7 @@ func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Opt
 		}
 		request := c.newOperationRequest("/v1/batches", true, options)
 		request.endpoints, isRepeat = endpoints, true
-		if !options.NotSentBefore.IsZero() {
-			request.query.Set("not_sent_before", options.NotSentBefore.UTC().Format(time.RFC3339Nano))
-		}
+		request.checkUntrusted = func(endpoint Endpoint) error { return c.checkFailoverIDs(ctx, endpoint, decoded) }
 		return c.postItems(ctx, request, &batch, len(results), verify)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/rfc6962"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -75,7 +76,7 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 		counterparty = proven.Debtor
 	}
 	member, isParty := map[string]protocol.MemberIndex{counterparty: operation.Creditor, proven.Debtor: operation.Member}[v.member]
-	if !isParty || !memberevent.InvolvesMember(operation, member) || proven.Position < v.cursor.Position {
+	if !isParty || !memberevent.IsEvent(proven.entry, member) || proven.Position < v.cursor.Position {
 		return nil, fmt.Errorf("the entry at position %d is no event of %s from position %d on", proven.Position, v.member, v.cursor.Position)
 	}
 	v.logFormat = proven.GetLogFormat()
@@ -175,7 +176,7 @@ func (v *eventVerifier) appendSkippedPage(ctx context.Context, member protocol.M
 		return
 	})
 	for index := 0; err == nil && index < entryCount; index++ {
-		if memberevent.InvolvesMember(&operations[index], member) {
+		if memberevent.IsEvent(ledger.Entry{Operation: &operations[index], Outcome: outcomes[index]}, member) {
 			return fmt.Errorf("the stream omitted the event at position %d", v.prefix.End())
 		}
 		err = v.appendLeaf(&operations[index], outcomes[index], slots[index])

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -82,49 +80,15 @@ func (e *execution) getNextPosition() uint64 {
 	return e.layer.FirstPosition + uint64(len(e.layer.consumptions))
 }
 
-// HasAuthority reports whether key may sign operations of the given kind for member: the
-// administration key for governance, the payment key otherwise, and only for an active member.
-// From protocol version 2 on, the identity key of each of the member's nodes may also sign expiry markers and token revocations.
-// From version 3 on, a suspended member may sign expiry markers, and an identity key also needs HasProvenID.
-func HasAuthority(configuration *protocol.Configuration, member protocol.MemberIndex, key protocol.PublicKey, kind protocol.OperationKind) bool {
-	isSuspended := int(member) < len(configuration.Members) && configuration.Members[member].State == protocol.MemberSuspended
-	if !configuration.IsActive(member) && (!isSuspended || kind != protocol.KindExpiryMarker || !configuration.IsVersion3()) {
-		return false
-	}
-	keys := &configuration.Members[member].Keys
-	if kind == protocol.KindGovernance {
-		return key == keys.Administration
-	}
-	// A revoked payment key is the zero key, which has small order: anyone can sign for it.
-	if key == keys.Payment {
-		return key != protocol.PublicKey{}
-	}
-	return kind.IsSignableByNode() && configuration.IsVersion2() && slices.Contains(configuration.ListIdentityKeys(member), key)
-}
-
 func (e *execution) executeBatch(batch *protocol.Batch) error {
 	e.referenceTimeMs = e.network.GetSlotTimeMs(batch.Reference.Slot)
-	maxExpiryMs := e.referenceTimeMs + e.network.Timing.MaxLifetimeMs
 	isReferenceKnown := batch.Reference.Slot < e.layer.Checkpoint.Slot && e.branch.hasChainBlock(batch.Reference)
 	hasValidProofKey := e.hasValidProofKey(batch)
 	for index := range batch.Operations {
 		e.cursor.advanceOperation(e.branch)
-		var outcome protocol.Outcome
-		// The final state may forget a reference that is older than the maximum lifetime. The first two
-		// cases cover every operation that cites one, so the outcome does not depend on it.
-		switch operation := &batch.Operations[index]; {
-		case operation.ExpiresAtMs < e.timeMs:
-			outcome = protocol.OutcomeExpired
-		case operation.ExpiresAtMs > maxExpiryMs:
-			outcome = protocol.OutcomeLifetimeExceeded
-		case !isReferenceKnown:
-			outcome = protocol.OutcomeUnknownReference
-		case operation.NeedsVersion2() && !e.layer.Configuration.IsVersion2(), batch.NeedsVersion4 && !e.layer.Configuration.IsVersion4():
-			outcome = protocol.OutcomeUnsupportedVersion
-		case !HasAuthority(e.layer.Configuration, operation.Member, batch.Key, operation.Kind),
-			!hasValidProofKey, !HasProvenID(e.layer.Configuration, batch, operation), e.isPrematureMarker(operation):
-			outcome = protocol.OutcomeUnauthorized
-		default:
+		operation := &batch.Operations[index]
+		outcome := e.checkAdmission(batch, operation, isReferenceKnown, hasValidProofKey)
+		if outcome == protocol.OutcomeApplied {
 			var err error
 			if outcome, err = e.executeUnlessDuplicate(operation); err != nil {
 				return err

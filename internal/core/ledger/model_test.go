@@ -71,19 +71,22 @@ func (m *model) executeBlocks(blocks []*protocol.Block) *model {
 			for _, operation := range batch.Operations {
 				consumedAtMs, isConsumed := next.consumedAtMs[operation.GetKey()]
 				var outcome protocol.Outcome
+				isLate, referenceAgeMs := operation.ExpiresAtMs < timeMs, timeMs-m.network.GetSlotTimeMs(batch.Reference.Slot)
 				switch {
-				case operation.ExpiresAtMs < timeMs:
+				case isLate && (!m.network.Configuration.IsVersion4() || 2*referenceAgeMs > timing.DuplicateWindowMs):
 					outcome = protocol.OutcomeExpired
 				case operation.ExpiresAtMs-m.network.GetSlotTimeMs(batch.Reference.Slot) > timing.MaxLifetimeMs:
 					outcome = protocol.OutcomeLifetimeExceeded
-				case !m.chain[batch.Reference]:
+				case referenceAgeMs <= 0 || (!isLate && !m.chain[batch.Reference]):
 					outcome = protocol.OutcomeUnknownReference
 				case m.isRevoked[operation.Member] && operation.Kind != protocol.KindGovernance:
 					outcome = protocol.OutcomeUnauthorized
 				case isConsumed && consumedAtMs+timing.DuplicateWindowMs >= clockMs:
 					outcome = protocol.OutcomeDuplicate
 				default:
-					outcome = next.applyOperation(&operation)
+					if outcome = protocol.OutcomeExpiredEntry; !isLate {
+						outcome = next.applyOperation(&operation)
+					}
 					next.consumedAtMs[operation.GetKey()] = clockMs
 					next.lastEntrySlot, next.lastEntryClockMs = header.Slot, clockMs
 					next.leaves = append(next.leaves, protocol.HashEntry(uint64(len(next.leaves)), operation.Hash, outcome, leafSlot))

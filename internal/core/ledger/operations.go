@@ -36,6 +36,9 @@ var kindRules = [protocol.KindCount]func(*execution, *protocol.Operation) protoc
 
 // applyOperation runs an authorized first occurrence. A rejection changes no account.
 func (e *execution) applyOperation(operation *protocol.Operation) protocol.Outcome {
+	if e.isLate(operation) && !operation.Kind.IsValidAfterExpiry() {
+		return protocol.OutcomeExpiredEntry
+	}
 	if outcome := e.checkRevocations(operation); outcome != protocol.OutcomeApplied {
 		return outcome
 	}

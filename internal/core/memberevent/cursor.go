@@ -9,28 +9,19 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// Cursor is the ID of an event: POSITION-SEQUENCE-LEDGER. As input, the trailing parts are optional.
+// Cursor is the ID of an event: POSITION-0-LEDGER. As input, the trailing parts are optional, and the second can be any
+// number, as in the cursors of release 0.3.0 and earlier.
 type Cursor struct {
 	// Position is the first ledger entry that has not been sent or skipped.
 	Position uint64
-	// ExpirySequence is that of the last expiry sent. Expiries have no position, and only the
-	// member's own node knows them; other nodes pass the value on unchanged.
-	ExpirySequence uint64
 	// LedgerID keeps a cursor of one ledger from skipping the entries of another.
 	LedgerID string
 	// IsDebitSent is set between the two events of the entry at Position, if it HasSeparateDebit. Its text is a leading
-	// zero in SEQUENCE. Releases up to 0.2.0 ignore that, and send exactly the second event.
+	// zero in the second part.
 	IsDebitSent bool
 }
 
 var cursorPattern = regexp.MustCompile(`^(\d+)(?:-(\d+)(?:-([0-9a-f]{8}))?)?$`)
-
-// GetSlotSequence returns the sequence that precedes the expiries of the checkpoint at slot, and follows earlier ones.
-// It is the same on every node, so sequences still increase after a lost disk.
-func GetSlotSequence(slot protocol.Slot) uint64 {
-	const sequenceSlotShift = 18
-	return uint64(slot) << sequenceSlotShift
-}
 
 // GetLedgerID returns the Cursor.LedgerID of a ledger.
 func GetLedgerID(genesisHash protocol.Hash) string { return hex.EncodeToString(genesisHash[:4]) }
@@ -41,11 +32,11 @@ func (c *Cursor) AdvanceTo(position uint64) {
 }
 
 func (c Cursor) String() string {
-	separator := "-"
+	separator := "-0-"
 	if c.IsDebitSent {
-		separator = "-0"
+		separator = "-00-"
 	}
-	return strconv.FormatUint(c.Position, 10) + separator + strconv.FormatUint(c.ExpirySequence, 10) + "-" + c.LedgerID
+	return strconv.FormatUint(c.Position, 10) + separator + c.LedgerID
 }
 
 // ParseCursor returns position 0 for empty text.
@@ -54,7 +45,6 @@ func ParseCursor(text string) (_ Cursor, isValid bool) {
 	if parts == nil {
 		return Cursor{}, false
 	}
-	position, positionErr := strconv.ParseUint(parts[1], 10, 63)
-	sequence, sequenceErr := strconv.ParseUint(cmp.Or(parts[2], "0"), 10, 64)
-	return Cursor{position, sequence, parts[3], len(parts[2]) > 1 && parts[2][0] == '0'}, positionErr == nil && sequenceErr == nil
+	position, err := strconv.ParseUint(parts[1], 10, 63)
+	return Cursor{position, parts[3], len(parts[2]) > 1 && parts[2][0] == '0'}, err == nil
 }

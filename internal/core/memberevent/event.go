@@ -7,7 +7,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// InvolvesMember excludes notes, and the expiry markers of protocol version 1, whose events only the accepting node has.
+// InvolvesMember excludes notes, and the expiry markers of protocol version 1, which hold no attempt.
 func InvolvesMember(operation *protocol.Operation, member protocol.MemberIndex) bool {
 	if operation.Kind == protocol.KindNote {
 		return false
@@ -18,6 +18,11 @@ func InvolvesMember(operation *protocol.Operation, member protocol.MemberIndex) 
 	return operation.Member == member || (operation.Creditor == member && len(operation.CreditAccount) > 0)
 }
 
+// IsEvent reports whether the final entry is an event of member. An expiry is one of its debtor only.
+func IsEvent(entry ledger.Entry, member protocol.MemberIndex) bool {
+	return InvolvesMember(entry.Operation, member) && (entry.Outcome != protocol.OutcomeExpiredEntry || entry.Operation.Member == member)
+}
+
 // HasSeparateDebit reports whether a debit event precedes the event of entry. That is so for a reserved transfer
 // between the accounts of one member, which is both its debit and its reservation.
 func HasSeparateDebit(entry ledger.Entry) bool {
@@ -26,7 +31,7 @@ func HasSeparateDebit(entry ledger.Entry) bool {
 
 // ClassifyEntry returns the client.EventType of the last event of a final entry that involves member.
 func ClassifyEntry(entry ledger.Entry, member protocol.MemberIndex) string {
-	if entry.Operation.Kind == protocol.KindExpiryMarker {
+	if entry.Operation.Kind == protocol.KindExpiryMarker || entry.Outcome == protocol.OutcomeExpiredEntry {
 		return "expiry"
 	}
 	if entry.Outcome.IsRejection() {

@@ -3,7 +3,6 @@ package submission
 import (
 	"iter"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -67,16 +66,7 @@ func (l BlockLimits) getShare(limits BlockLimits) int {
 
 // HasAuthority reports whether the key of batch may sign every one of its operations in this protocol version.
 func HasAuthority(configuration *protocol.Configuration, batch *protocol.Batch) bool {
-	for index := range batch.Operations {
-		kind := batch.Operations[index].Kind
-		if kind.IsSignableByNode() && !ledger.HasProvenID(configuration, batch, &batch.Operations[index]) {
-			return false
-		}
-		if (index == 0 || kind != batch.Operations[index-1].Kind) && !ledger.HasAuthority(configuration, batch.Member, batch.Key, kind) {
-			return false
-		}
-	}
-	return batch.IsValidIn(configuration)
+	return HasAuthorityAt(configuration, batch, 0)
 }
 
 // clampToBatch lowers limits to what one batch can hold.

@@ -106,7 +106,7 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 			q.statistics.DuplicateCount++
 		case q.isIncluded(batch.Digest):
 			q.statistics.DuplicateCount++
-		case !HasAuthority(epoch.Configuration, batch), batch.CheckUnusedExtensions() != nil:
+		case !HasAuthorityAt(epoch.Configuration, batch, now.UnixMilli()), batch.CheckUnusedExtensions() != nil:
 			q.statistics.UnauthorizedCount++
 		default:
 			q.addEntry(from, &queuedBatch{batch: batch, usage: measureBatch(batch), lastSlot: lastSlot})

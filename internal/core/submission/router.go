@@ -344,10 +344,12 @@ func (r *Router) takeOperations(limits usage) []protocol.Operation {
 	return operations
 }
 
-// signBatch omits the operations that have expired, and returns nil if none remains.
+// signBatch omits the operations that have expired and, in protocol version 4, expiry markers. It returns nil if none remains.
 func (r *Router) signBatch(operations []protocol.Operation, extensions protocol.Extensions) *protocol.Batch {
 	finalTimeMs := r.config.Network.GetSlotTimeMs(r.final.Slot)
-	operations = slices.DeleteFunc(operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs < finalTimeMs })
+	operations = slices.DeleteFunc(operations, func(operation protocol.Operation) bool {
+		return operation.ExpiresAtMs < finalTimeMs || (operation.Kind == protocol.KindExpiryMarker && r.epoch.IsVersion4())
+	})
 	if len(operations) == 0 {
 		return nil
 	}

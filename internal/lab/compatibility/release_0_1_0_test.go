@@ -88,15 +88,13 @@ func TestReleasedPrunedDirectoryOpens(t *testing.T) {
 	directory, genesis := extractArchive(t, releaseArchivePath)
 	apiClient := startIsolatedNode(t, directory, "member-000")
 	assertPrunedNode(t, apiClient, genesis)
-	// A node without peers refuses a look-up of an expired ID, but replays the event.
-	for event, err := range apiClient.StreamEvents(newContext(t), client.EventQuery{Cursor: "0"}) {
-		devnettest.RequireNoError(t, err)
-		if event.Event == client.EventExpiry {
-			assertFields(t, "expired transfer", []any{idPrefix + "5", "expired", "1.00"}, []any{event.ID, event.Status, event.Amount})
-			return
-		}
+	page, err := apiClient.ListTransfers(newContext(t), client.TransferQuery{Status: client.StatusExpired})
+	devnettest.RequireNoError(t, err)
+	var actual []any
+	for _, expired := range page.Transfers {
+		actual = append(actual, expired.ID, expired.Status, expired.Amount)
 	}
-	t.Error("the event stream ended without the expiry")
+	assertFields(t, "expired transfers", []any{idPrefix + "5", "expired", "1.00"}, actual)
 }
 
 func TestReleasedDirectoryWithAllHistoryOpens(t *testing.T) {

@@ -49,18 +49,21 @@ func TestExpiryNeedsACheckpointAndSurvivesRestarts(t *testing.T) {
 	if repeat, err := debtor.SubmitTransfer(ctx, transfer, client.Options{Wait: true}); err != nil || repeat.Status != client.StatusExpired {
 		t.Fatalf("repeat %+v with error %v, expected status expired", repeat, err)
 	}
-	c.requireLedger(t, append(c.requireExpiryMarkers(t, debtorIndex, transfer.ID, exchange.ID), c.sendTransfer(t, debtorIndex, creditorIndex))...)
+	c.requireLedger(t, append(c.requireExpiries(t, debtorIndex, transfer.ID, exchange.ID), c.sendTransfer(t, debtorIndex, creditorIndex))...)
 }
 
-// requireExpiryMarkers requires that the ledger starts with the markers of expiredIDs, and returns them.
-func (c *cluster) requireExpiryMarkers(t *testing.T, debtorIndex int, expiredIDs ...string) (markers []client.Operation) {
+// requireExpiries requires that the ledger starts with the expired entries or markers of expiredIDs, and returns them.
+func (c *cluster) requireExpiries(t *testing.T, debtorIndex int, expiredIDs ...string) (expiries []client.Operation) {
 	t.Helper()
 	for _, entry := range c.readLedger(t, debtorIndex, uint64(len(expiredIDs))) {
-		expiredID := protocol.OperationKey{ID: uuid.MustParse(entry.ID)}.ToggleExpiryMarker().ID.String()
-		if entry.Type != "expiry_marker" || entry.Status != client.StatusFinal || entry.Debtor != devnet.GetMemberName(debtorIndex) || !slices.Contains(expiredIDs, expiredID) {
-			t.Fatalf("entry %+v, expected the expiry marker of one of %q", entry, expiredIDs)
+		expiredID, expectedStatus := entry.ID, client.StatusExpired
+		if entry.Type == "expiry_marker" {
+			expiredID, expectedStatus = protocol.OperationKey{ID: uuid.MustParse(entry.ID)}.ToggleExpiryMarker().ID.String(), client.StatusFinal
 		}
-		markers = append(markers, entry.Operation)
+		if entry.Status != expectedStatus || entry.Debtor != devnet.GetMemberName(debtorIndex) || !slices.Contains(expiredIDs, expiredID) {
+			t.Fatalf("entry %+v, expected the expiry of one of %q", entry, expiredIDs)
+		}
+		expiries = append(expiries, entry.Operation)
 	}
-	return markers
+	return expiries
 }

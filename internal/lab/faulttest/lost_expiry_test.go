@@ -35,17 +35,13 @@ func checkRepeatAfterLostDisk(t *testing.T, version uint32) {
 	c.killNodes(t, debtorIndex)
 	requireNoError(t, os.RemoveAll(c.Nodes[debtorIndex].DataDirectory))
 	c.startNodes(t, debtorIndex)
-	transfer.ExpiresAt = time.Time{}
-	repeat, err := debtor.SubmitTransfer(ctx, transfer, wait)
-	// The marker holds the attempt, so the node can report it without its own record.
-	if err != nil || repeat.Status != client.StatusExpired || repeat.MarkerPosition == nil {
-		t.Fatalf("repeat %+v with error %v, expected status expired with a marker_position", repeat, err)
+	// The ledger holds the attempt, so the node can report it without its own record.
+	for _, transfer.ExpiresAt = range []time.Time{{}, time.Now().Add(time.Minute)} {
+		repeat, err := debtor.SubmitTransfer(ctx, transfer, wait)
+		hasEntry, hasMarker := repeat.Position != nil, repeat.MarkerPosition != nil
+		if err != nil || repeat.Status != client.StatusExpired || hasEntry != (version == protocol.Version4) || hasEntry == hasMarker {
+			t.Fatalf("repeat %+v with error %v, expected status expired with a position, or in version 3 a marker_position", repeat, err)
+		}
 	}
-
-	transfer.ExpiresAt = time.Now().Add(time.Minute)
-	attempt, err := debtor.SubmitTransfer(ctx, transfer, wait)
-	if err != nil || attempt.Status != client.StatusFinal {
-		t.Fatalf("new attempt %+v with error %v, expected status final", attempt, err)
-	}
-	c.requireLedger(t, append(c.requireExpiryMarkers(t, debtorIndex, transfer.ID), attempt)...)
+	c.requireLedger(t, append(c.requireExpiries(t, debtorIndex, transfer.ID), c.sendTransfer(t, debtorIndex, 0))...)
 }

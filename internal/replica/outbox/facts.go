@@ -27,7 +27,7 @@ func (m *Machine) isRemoved(member protocol.MemberIndex) bool {
 // hasHistoryGap reports whether the store may lack entries of the node's member. Call it before the
 // look-up that it qualifies, because a gap can close in between.
 func (m *Machine) hasHistoryGap() bool {
-	return !m.config.AcceptsUnverifiableIDs && m.config.Store.CheckIDCoverage(m.config.Self) != nil
+	return m.config.Store.CheckIDCoverage(m.config.Self) != nil
 }
 
 // collectFacts returns the facts about the ID of operation, whose known state is stored.
@@ -39,11 +39,8 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 		return facts
 	}
 	isOwn := operation.Member == m.config.Self
-	facts.hasHistoryGap = isOwn && hasHistoryGap && m.canExecuteTwice(operation, entries)
-	// The node has stored its member's expiries only after their markers, if it has a key to sign those.
-	canSignMarker := m.config.PaymentSigner != nil || m.final.Configuration.IsVersion2()
-	needsNoMarker := isOwn && (!canSignMarker || stored.Status == StatusExpired)
-	facts.requiresMarker = !needsNoMarker && !m.isRemoved(operation.Member)
+	facts.hasHistoryGap = isOwn && hasHistoryGap && !m.isDatedAfterGap(entries) && m.canExecuteTwice(operation, entries)
+	facts.requiresMarker = !isOwn && !m.isRemoved(operation.Member)
 	// A colliding entry takes the place of the marker, which would be a duplicate or would replace that entry.
 	facts.hasMarker = entries.getLastMarker() > cmp.Or(stored.Operation, operation).GetPredecessor() ||
 		facts.hasCollision || (entries.Collision.Operation != nil && stored.Status == StatusExpired)
@@ -86,7 +83,7 @@ func (m *Machine) hasCollision(entries *idEntries) bool {
 		return false
 	}
 	if m.final.IgnoresMarkerKeys(m.config.Network.Timing) {
-		return entries.IsMarkerKeyUsed
+		return entries.IsMarkerKeyUsed && !m.final.Configuration.IsVersion4()
 	}
 	return collision.Operation.Kind != protocol.KindExpiryMarker || collision.Slot >= m.config.Store.GetHead().GetWindowStart(m.config.Network.Timing)
 }
@@ -117,6 +114,8 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, isSigned bool) 
 			err = ErrHistoryGap
 		} else if facts.hasCollision || m.collidesWithRecord(operation) {
 			err = ErrIDCollision
+		} else {
+			err = m.checkForeignID(operation, &entries)
 		}
 	}
 	if err != nil {
@@ -139,6 +138,9 @@ func replacesAttempt(operation *protocol.Operation, stored Result) bool {
 
 // collidesWithRecord is hasCollision for the pending attempts. One that has passed can only add its marker.
 func (m *Machine) collidesWithRecord(operation *protocol.Operation) bool {
+	if m.final.Configuration.IsVersion4() {
+		return false
+	}
 	toggled := m.records[operation.GetKey().ToggleExpiryMarker()]
 	return toggled != nil && needsMarker(operation.Kind) && (!m.isPassed(toggled.operation) || !m.final.IgnoresMarkerKeys(m.config.Network.Timing))
 }

@@ -5,19 +5,22 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // A removed or replaced node can neither send its pending attempts nor learn their outcomes. Once they have expired, it forwards
-// them to its member's other nodes, which write the markers of those that are unpaid, or pass another member's batch to its debtor.
+// them to its member's other nodes, which record the expiry of those that are unpaid, or pass another member's batch to its debtor.
 // It gets no response, so it repeats that.
 
 const (
-	// maxHandoffDoublingCount bounds the interval between two handoffs of an attempt, which starts at ForwardIntervalMs.
+	// minHandoffIntervalMs is the first interval between two handoffs of an attempt.
+	minHandoffIntervalMs = 5000
+	// maxHandoffDoublingCount bounds the growth of that interval.
 	maxHandoffDoublingCount = 7
-	// maxHandoffAttemptCount bounds the attempts of one call, so that the recipient also takes them after a change of the payment key.
-	maxHandoffAttemptCount = maxRetiredAttemptCount / 2
+	// maxHandoffAttemptCount bounds the attempts of one call.
+	maxHandoffAttemptCount = 128
 	// maxHandoffBatchCount bounds the batches of one call, so that they fit a ForwardQueue.
 	maxHandoffBatchCount = maxQueuedForwardCount / 4
 )
@@ -25,6 +28,9 @@ const (
 // TakeHandoffBatches returns batches with the attempts that have expired by the node's clock and are due for a handoff.
 // It returns none unless the final ledger has removed this secondary node, or the recipient has stated that it isReplaced.
 func (m *Machine) TakeHandoffBatches(isReplaced bool) (batches []*protocol.Batch, _ error) {
+	if isReplaced {
+		m.replacedIn = m.final
+	}
 	if !isReplaced && (!m.config.IsSecondary || m.config.IdentitySigner == nil || m.isListed(m.final.Configuration)) {
 		return nil, nil
 	}
@@ -50,7 +56,7 @@ func (m *Machine) TakeHandoffBatches(isReplaced bool) (batches []*protocol.Batch
 		default:
 			batches = append(batches, pending.batch)
 		}
-		pending.nextHandoffMs = nowMs + ForwardIntervalMs<<min(pending.handoffCount, maxHandoffDoublingCount)
+		pending.nextHandoffMs = nowMs + minHandoffIntervalMs<<min(pending.handoffCount, maxHandoffDoublingCount)
 		pending.handoffCount++
 	}
 	for len(unsigned) > 0 {
@@ -68,4 +74,34 @@ func (m *Machine) TakeHandoffBatches(isReplaced bool) (batches []*protocol.Batch
 		batches, unsigned = append(batches, batch), unsigned[count:]
 	}
 	return batches, nil
+}
+
+// IsForwarded reports whether a peer's verified batch may have expired operations of the node's member that need entries.
+// A retired key may be stolen, so it gets none. It is safe for concurrent use.
+func (m *Machine) IsForwarded(batch *protocol.Batch) bool {
+	if batch.Member != m.config.Self {
+		return false
+	}
+	nowMs := m.config.GetTime().UnixMilli()
+	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs < nowMs }) &&
+		m.hasOwnPaymentKey(batch, m.config.Store.GetHead())
+}
+
+// hasOwnPaymentKey reports whether batch has and needs the registered payment key of the node's member, which may be suspended.
+func (m *Machine) hasOwnPaymentKey(batch *protocol.Batch, head *ledger.Summary) bool {
+	return batch.Member == m.config.Self && ledger.HasAuthority(head.Configuration, batch.Member, batch.Key, protocol.KindCancellation) &&
+		batch.IsValidIn(head.Configuration) &&
+		!slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind == protocol.KindGovernance })
+}
+
+// adoptForwarded stores the passed attempts of the forwarded batches.
+func (m *Machine) adoptForwarded(forwarded []*protocol.Batch) {
+	for _, batch := range forwarded {
+		head := m.config.Store.GetHead()
+		results, indexes, _ := m.classifyBatch(batch, head)
+		indexes = slices.DeleteFunc(indexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
+		if len(indexes) > 0 && m.checkBatch(batch, head, indexes, nil) == nil {
+			m.storeBatch(batch, indexes, results)
+		}
+	}
 }

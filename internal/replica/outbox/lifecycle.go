@@ -6,7 +6,7 @@ package outbox
 type idFacts struct {
 	// hasMarker is set if the ledger records that an attempt expired, which outlasts a lost disk.
 	hasMarker bool
-	// requiresMarker is set if another node could send the ID again unless it finds a marker.
+	// requiresMarker is set for another member's attempt, whose expiry release 0.3.0 also stored when no marker came.
 	requiresMarker bool
 	// hasCollision is set if the ID is in use as that of another ID's marker, or its marker's ID as that of an operation.
 	hasCollision bool
@@ -14,24 +14,4 @@ type idFacts struct {
 	isCurrent bool
 	// hasHistoryGap is set if the ledger may have earlier entries of the member that the node lacks.
 	hasHistoryGap bool
-}
-
-// expiryStep is what a pending attempt needs once a checkpoint has passed its expiry.
-type expiryStep uint8
-
-const (
-	stepWait expiryStep = iota
-	stepRequestMarker
-	stepExpire
-)
-
-// decideExpiry returns the next step of such an attempt, whose ID has no entry.
-func (f idFacts) decideExpiry() expiryStep {
-	switch {
-	case !f.isCurrent || f.hasHistoryGap:
-		return stepWait
-	case f.requiresMarker && !f.hasMarker:
-		return stepRequestMarker
-	}
-	return stepExpire
 }

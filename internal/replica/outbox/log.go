@@ -33,6 +33,8 @@ type Item struct {
 	indexes   []int
 	// knownCutoffMs is Machine.getCutoffMs when the machine logs operation, and later when it releases the item to the router.
 	knownCutoffMs int64
+	// lateDeadlineMs is set for a batch of expired operations, which is not logged. The router resends it until that ledger time.
+	lateDeadlineMs int64
 
 	// These fields are only for the router.
 	isHeld   bool                 // An orderedRequest releases operation later.

@@ -49,7 +49,7 @@ type Settings struct {
 	IsSecondary bool
 	// PaymentSigner is nil on a node that accepts only client-signed batches.
 	PaymentSigner protocol.Signer
-	// IdentitySigner signs the expiry markers of such a node, and of one whose payment key is revoked or replaced.
+	// IdentitySigner signs the token revocations of such a node, and of one whose payment key is revoked or replaced.
 	IdentitySigner protocol.Signer
 	Keyring        *memo.Keyring
 	Peers          protocol.PeerView
@@ -66,9 +66,6 @@ type Settings struct {
 	GetTime func() time.Time
 	// IsReady reports whether the node has caught up and finality advances. It must not call the machine.
 	IsReady func() bool
-	// AcceptsUnverifiableIDs lets the member pay while the store lacks some of its history. It is off because
-	// an ID from that history would be paid again; turn it on if no member has it. See journal/id-life-cycle.md.
-	AcceptsUnverifiableIDs bool
 }
 
 // Config connects the machines to a driver.
@@ -129,13 +126,12 @@ type Machine struct {
 	admitted         leakyBucket
 	peak             submission.PeakBucket
 	announced        announcements
-	markerPacer      markerPacer
+	expiryPacer      expiryPacer
 	orderedRequests  []*orderedRequest
 	sequences        []*sequence             // Those with a pending row.
 	sequenceCount    uint64                  // The number of sequence IDs since the start.
 	listedIn         *protocol.Configuration // The last one in which checkNodeIsListed found the node.
-	forwardedDigests map[protocol.Hash]bool  // Of the current sweep.
-	unproven         []*record               // The records of the current sweep whose markers need a protocol.AttemptProof.
+	replacedIn       *ledger.Summary         // The value of final when another node of the member stated that this one is replaced.
 	sweptHistory     historyState            // Of the last sweep.
 
 	openGroup, writtenGroup *writeGroup
@@ -150,7 +146,7 @@ func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	router := newRouter(config.Settings, final.Checkpoint)
 	m := &Machine{
 		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
-		records: map[protocol.OperationKey]*record{}, forwardedDigests: map[protocol.Hash]bool{},
+		records:       map[protocol.OperationKey]*record{},
 		segmentCounts: map[uint32]int{}, openGroup: newWriteGroup(0),
 	}
 	return m, router, m.restoreRecords(scanLog)
@@ -173,9 +169,6 @@ func (m *Machine) Stop(err error) { m.err = cmp.Or(m.err, err) }
 
 // CountPending returns the number of accepted operations that are not terminal.
 func (m *Machine) CountPending() int { return len(m.records) }
-
-// GetAppliedSlot returns the slot of the last commit that the machine has applied. No later expiry has a lower one.
-func (m *Machine) GetAppliedSlot() protocol.Slot { return m.final.Checkpoint.Slot }
 
 // ObserveBlock reports a block that the DAG accepted. It may run concurrently with the other methods.
 func (m *Machine) ObserveBlock(block *protocol.Block) {

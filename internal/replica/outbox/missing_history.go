@@ -14,11 +14,11 @@ type historyState struct {
 
 // canRecoverHistory reports whether the node expects a backfill to supply every missing entry of member.
 func (m *Machine) canRecoverHistory(member protocol.MemberIndex) bool {
-	return member == m.config.Self && !m.config.AcceptsUnverifiableIDs
+	return member == m.config.Self
 }
 
 // needsMissingHistory reports whether the ID of operation, of which the node holds nothing, is known to depend on entries that
-// the node lacks. The first use of an ID does not: see not_sent_before.
+// the node lacks. The first use of an ID does not: see checkForeignID.
 func (m *Machine) needsMissingHistory(operation *protocol.Operation, entries *idEntries) bool {
 	return entries.Missing != nil && (entries.HasUnknownOutcome || entries.MissingEntry != protocol.NoPredecessor ||
 		(entries.MissingMarker != protocol.NoPredecessor && needsMarker(operation.Kind)) ||

@@ -6,8 +6,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// checkNodeIsListed returns ErrNodeRemoved on a secondary node that the final ledger or the tentative chain has removed or replaced.
+// checkNodeIsListed returns ErrNodeRemoved on a secondary node that the final ledger or the tentative chain has removed or replaced,
+// and on a node that has had no commit since its handoff was accepted.
 func (m *Machine) checkNodeIsListed() error {
+	if m.replacedIn == m.final {
+		return ErrNodeRemoved
+	}
 	if !m.config.IsSecondary || m.config.IdentitySigner == nil {
 		return nil
 	}
@@ -33,10 +37,14 @@ func (m *Machine) isListed(configuration *protocol.Configuration) bool {
 	return slices.Contains(keys, protocol.SelectSigner(m.config.IdentitySigner, keys...).GetPublicKey())
 }
 
-// checkCanResolve returns ErrNodeRemoved instead of a state that this node can no longer follow to its end.
+// checkCanResolve returns an ErrUndetermined instead of a state that this node can no longer follow to its end.
 func (m *Machine) checkCanResolve(result Result) error {
 	if result.record == nil {
 		return nil
 	}
-	return m.checkNodeIsListed()
+	isIsolated := m.config.GetTime().UnixMilli()-m.getFinalTimeMs() > m.config.Network.Timing.MaxLifetimeMs
+	if err := m.checkNodeIsListed(); err != nil || !isIsolated || !m.hasOtherNodes(m.config.Self) {
+		return err
+	}
+	return ErrNodeIsolated
 }

@@ -27,9 +27,8 @@ type record struct {
 	// sequence is that in which the operation left, or nil.
 	sequence *sequence
 
-	// markerDeadlineMs is the ledger time after which the marker is requested again, or 0.
-	markerDeadlineMs int64
-	forwardCount     int
+	// requestDeadlineMs is the ledger time after which the entry of a passed attempt is requested again, or 0.
+	requestDeadlineMs int64
 	// nextHandoffMs is the time of the node's clock before which a removed secondary node does not forward the attempt again.
 	nextHandoffMs int64
 	handoffCount  int
@@ -55,7 +54,7 @@ func (r *record) getCheckTimeMs() int64 {
 	if r.isCanceled {
 		return 0
 	}
-	return max(r.operation.ExpiresAtMs, r.markerDeadlineMs)
+	return max(r.operation.ExpiresAtMs, r.requestDeadlineMs)
 }
 
 // addRecord starts the attempt added, or replaces the pending one if isLaterAttempt.
@@ -63,11 +62,11 @@ func (m *Machine) addRecord(added *record) *record {
 	key := added.operation.GetKey()
 	added.firstSegment = m.lastSegment
 	if existing := m.records[key]; existing != nil {
-		if !isLaterAttempt(added.operation, existing.operation) {
+		if !isLaterAttempt(added.operation, existing.operation) && !m.replacesBatch(added.batch, added.operation, existing) {
 			return existing
 		}
 		m.uncountRecord(existing)
-		existing.operation, existing.batch, existing.group, existing.markerDeadlineMs = added.operation, added.batch, added.group, 0
+		existing.operation, existing.batch, existing.group, existing.requestDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes += added.sizeBytes
 		added, existing.awaitsHistory, existing.isEnding = existing, false, false
 	} else if m.config.Observer != nil {
@@ -175,7 +174,7 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	}
 	checksAll := diffs[0].Height > m.final.Height+1 || last.Configuration.Number != m.final.Configuration.Number
 	if m.final = last.Summary; checksAll {
-		m.renewMarkerRequests()
+		m.renewExpiryRequests()
 	}
 	if err := m.sweepRecords(checksAll); err != nil {
 		m.Stop(err)

@@ -24,13 +24,15 @@ func (discardedExpiries) StoreExpiries([]*protocol.Operation, protocol.Checkpoin
 
 type completeStore struct{ Store }
 
+func (completeStore) CheckIDCoverage(protocol.MemberIndex) error { return nil }
+
 func (completeStore) CountGaps() int { return 0 }
 
 func (completeStore) StoreUnknownOutcomes([]protocol.OperationKey) error { return nil }
 
 func TestRestoredLogWithoutPendingOperationsNeedsOnlyItsLastSegment(t *testing.T) {
 	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
-	m := &Machine{config: Config{Settings: Settings{Network: network, AcceptsUnverifiableIDs: true}, Store: completeStore{}, Expiries: discardedExpiries{}}, final: ledger.NewGenesisSummary(network, nil)}
+	m := &Machine{config: Config{Settings: Settings{Network: network}, Store: completeStore{}, Expiries: discardedExpiries{}}, final: ledger.NewGenesisSummary(network, nil)}
 	m.router = newRouter(Settings{Network: network, PaymentSigner: protocoltest.GetSigner(0, "payment"), GetTime: time.Now}, network.GetGenesisCheckpoint())
 	m.metrics = newMetrics(nil, m.router)
 	require.NoError(t, m.restoreRecords(func(visit func(uint32, []byte) error) error { return visit(7, []byte{logFormatVersion}) }))

@@ -48,6 +48,8 @@ func (r *Router) AddItems(items []Item) {
 			continue
 		}
 		switch {
+		case item.lateDeadlineMs > 0:
+			r.AddLateBatch(item.batch, item.lateDeadlineMs)
 		case item.batch != nil:
 			r.AddBatch(item.batch)
 		case !r.hasPaymentKey && (item.rows != nil || !item.operation.Kind.IsSignableByNode()):

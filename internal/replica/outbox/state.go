@@ -18,6 +18,11 @@ var (
 	ErrOverloaded = errors.New("the node is overloaded")
 	// ErrInvalidExpiry reports an expiry that is past, or beyond the maximum lifetime.
 	ErrInvalidExpiry = errors.New("invalid expiry")
+	// ErrIDAhead reports a dated ID whose time is beyond the maximum lifetime.
+	ErrIDAhead = errors.New("the ID's time is in the future")
+	// ErrOutdatedSignature reports an expired operation of a client's batch whose key is replaced, or whose reference is too old.
+	ErrOutdatedSignature = errors.New("the batch can no longer pay, and its key or reference block is too old to record that; " +
+		"sign the operation again with the same id and expires_at to get its outcome")
 	// ErrInvalidPredecessor reports a retry under the ID of the unpaid attempt, as releases up to 0.3.0 made it.
 	ErrInvalidPredecessor = errors.New("an ID has one outcome, so this request can never pay; look the ID up, and send the retry under its retry_id without retry_of")
 	// ErrIDCollision reports an ID that differs from another operation's ID by the mask of the expiry markers.
@@ -43,7 +48,7 @@ var (
 	// ErrAnnounced is the ErrUndetermined of an expired attempt or a retriable rejection that an attempt at another node follows.
 	ErrAnnounced = fmt.Errorf("%w: one attempt expired or lacked funds, but another node of this member has accepted a later one, which may still pay", ErrUndetermined)
 	// ErrHistoryGap is the ErrUndetermined of an ID that may be in history which the node lacks.
-	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status", ErrUndetermined)
+	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status; a new UUID of version 7 needs no such history", ErrUndetermined)
 	// ErrUnconfirmedExpiry is the ErrUndetermined of another member's attempt without an expiry marker.
 	ErrUnconfirmedExpiry = fmt.Errorf("%w: the attempt can no longer execute, but the debtor's node has not confirmed that; send the batch to that node", ErrUndetermined)
 	// ErrAwaitsVersion4 is the ErrUndetermined of a retry or a cancellation before the activation of protocol version 4.
@@ -51,7 +56,9 @@ var (
 	// ErrExpiryAhead is the ErrUndetermined of an expiry that a node with a later checkpoint may have accepted.
 	ErrExpiryAhead = fmt.Errorf("%w: expires_at is within the maximum lifetime of the next checkpoints, but beyond that of this node's last one", ErrUndetermined)
 	// ErrNodeRemoved is the ErrUndetermined of a secondary node whose peers refuse it.
-	ErrNodeRemoved = fmt.Errorf("%w: the ledger no longer lists this secondary node, so it can send nothing; repeat the request at another node of the member", ErrUndetermined)
+	ErrNodeRemoved = fmt.Errorf("%w: the ledger no longer lists this node, so it can send nothing; repeat the request at another node of the member", ErrUndetermined)
+	// ErrNodeIsolated is the ErrUndetermined of a node that may have been replaced without learning of it.
+	ErrNodeIsolated = fmt.Errorf("%w: this node's last checkpoint is older than the maximum lifetime; repeat the request at another node of the member", ErrUndetermined)
 	// ErrUnreadableMemo is the ErrUndetermined of two operations that differ only in memo envelopes that this node cannot open.
 	ErrUnreadableMemo = fmt.Errorf("%w: the ID has an attempt that differs at most in its memo, which this node cannot read; look the ID up, or repeat the request at a node of the debtor that has the memo key", ErrUndetermined)
 	// ErrInterrupted reports that the context ended or the service stopped before the fsync. The

@@ -184,7 +184,8 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		refusal = loadErr
 	}
 	attempt.sizeBytes, attempt.group, attempt.knownCutoffMs = operation.GetMaxSizeBytes(), m.openGroup, m.getCutoffMs()
-	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), m.checkAttemptExpiry(operation.ExpiresAtMs, times))
+	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(),
+		m.checkAttemptExpiry(operation.ExpiresAtMs, times), m.checkOwnIDTime(operation.ID, times))
 	if err == nil && !operation.Kind.RevokesToken() {
 		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
 	}
@@ -226,7 +227,6 @@ func (m *Machine) checkAttemptExpiry(expiresAtMs int64, times ledgerTimes) error
 }
 
 func checkExpiry(expiresAtMs, minExpiryMs, maxExpiryMs int64) error {
-	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }
 	if expiresAtMs < minExpiryMs {
 		return fmt.Errorf("%w: expires_at %s is before the ledger time %s", ErrInvalidExpiry, formatTime(expiresAtMs), formatTime(minExpiryMs))
 	}
@@ -235,3 +235,5 @@ func checkExpiry(expiresAtMs, minExpiryMs, maxExpiryMs int64) error {
 	}
 	return nil
 }
+
+func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }

@@ -57,27 +57,32 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 	minExpiryMs := m.getFinalTimeMs()
 	maxExpiryMs := network.GetSlotTimeMs(batch.Reference.Slot) + network.Timing.MaxLifetimeMs
 	results = make([]Result, len(batch.Operations))
-	hasAuthority := submission.HasAuthority(head.Configuration, batch)
+	hasAuthority := submission.HasAuthorityAt(head.Configuration, batch, minExpiryMs)
 	firstAttempts := map[protocol.OperationID]*protocol.Operation{}
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
-		expiryErr := checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs)
+		expiryErr := checkIDTime(head.Configuration, operation.ID, maxExpiryMs)
+		// An operation that has expired still needs its entry. In protocol version 3, only the debtor's node can write that.
+		if operation.ExpiresAtMs >= min(minExpiryMs, maxExpiryMs+1) || (!head.Configuration.IsVersion4() && batch.Member != m.config.Self) {
+			expiryErr = cmp.Or(checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs), expiryErr)
+		}
 		// A comparison of plaintexts would let any key confirm a guessed memo. checkBatch refuses the attempt.
 		result, isAttempt := Result{}, true
 		if hasAuthority || !m.differsFromStored(operation) {
 			result, isAttempt = m.classifyRequest(operation, true)
 			isCompared := errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
+			isAttempt = isAttempt || m.replacesBatch(batch, operation, result.record)
 			isAttempt = isAttempt || (isCompared && !hasAuthority) // The store can have advanced.
 		}
 		if first := firstAttempts[operation.ID]; first != nil && isAttempt && hasAuthority {
 			result = Result{Err: m.compareContent(operation, first)}
 			isAttempt = result.Err == nil
 		}
-		if isAttempt && firstAttempts[operation.GetKey().ToggleExpiryMarker().ID] != nil {
+		if isAttempt && !head.Configuration.IsVersion4() && firstAttempts[operation.GetKey().ToggleExpiryMarker().ID] != nil {
 			result, isAttempt = Result{Err: fmt.Errorf("id %s: %w", operation.ID, ErrIDCollision)}, false
 		}
-		// The debtor's node adopts an attempt that expired elsewhere, to confirm that with a marker.
-		isAdopted := batch.Member == m.config.Self && operation.ExpiresAtMs < minExpiryMs
+		// The node signs such an operation itself, so the batch's reference does not matter.
+		isAdopted := operation.ExpiresAtMs < minExpiryMs && m.canSignExpiry(operation)
 		switch {
 		case isAttempt && (expiryErr == nil || isAdopted):
 			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation
@@ -85,7 +90,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 			results[index].Err = expiryErr
 		default:
 			results[index] = result
-			if expiryErr == nil && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(operation) {
+			if expiryErr == nil && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(batch, operation) {
 				obstacle = fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
 				if errors.Is(result.Err, ErrUndetermined) {
 					obstacle = fmt.Errorf("operation %d of the batch: %w", index, result.Err)
@@ -103,13 +108,14 @@ func (m *Machine) differsFromStored(operation *protocol.Operation) bool {
 }
 
 // isLedgerDuplicate reports whether execution would discard operation as a duplicate at any
-// time up to its expiry.
-func (m *Machine) isLedgerDuplicate(operation *protocol.Operation) bool {
+// time at which a replay of batch can give it an entry.
+func (m *Machine) isLedgerDuplicate(batch *protocol.Batch, operation *protocol.Operation) bool {
 	entries, err := m.readEntries(operation.GetKey())
 	source := entries.GetDecidingEntry()
 	isAdmissible := operation.Kind == protocol.KindExpiryMarker || entries.Missing != nil || !entries.hasEnded(operation)
 	network := m.config.Network
-	return err == nil && !isAdmissible && operation.ExpiresAtMs-network.GetSlotTimeMs(source.Slot) <= network.Timing.DuplicateWindowMs
+	lastTimeMs := max(operation.ExpiresAtMs, ledger.GetLateDeadlineMs(network, batch.Reference))
+	return err == nil && !isAdmissible && lastTimeMs-network.GetSlotTimeMs(source.Slot) <= network.Timing.DuplicateWindowMs
 }
 
 // checkBatch returns the reason, if any, to refuse the new attempts of batch.
@@ -132,7 +138,9 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 		return fmt.Errorf("%w: the batch has %d signatures, and a block holds at most %d", ErrInvalidOperation, batch.CountSignatures(), maxSignatureCount)
 	case batch.Reference.Slot > head.Checkpoint.Slot:
 		return fmt.Errorf("%w: reference slot %d is after this node's final slot %d", ErrReferenceAhead, batch.Reference.Slot, head.Checkpoint.Slot)
-	case !submission.HasAuthority(head.Configuration, batch) && (canExecute || !m.canOnlyExpire(batch, head)):
+	case !canExecute && m.isSignatureOutdated(batch, &batch.Operations[newIndexes[0]]):
+		return ErrOutdatedSignature
+	case !submission.HasAuthorityAt(head.Configuration, batch, m.getFinalTimeMs()) && (canExecute || !m.hasOwnPaymentKey(batch, head)):
 		return fmt.Errorf("%w: key %s cannot sign these operations of member %d in epoch %d", ErrUnauthorized, batch.Key, batch.Member, head.Configuration.Number)
 	case canExecute && !m.config.Store.HasChainBlock(batch.Reference):
 		return fmt.Errorf("%w: block %s of slot %d is not a final block within the maximum lifetime", ErrUnknownReference, batch.Reference.Block, batch.Reference.Slot)
@@ -144,4 +152,13 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 		loadErr = m.checkLoad()
 	}
 	return cmp.Or(loadErr, m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))
+}
+
+// isSignatureOutdated reports whether batch had authority once, and can no longer get the entry of its passed operation.
+func (m *Machine) isSignatureOutdated(batch *protocol.Batch, passed *protocol.Operation) bool {
+	configuration := m.final.Configuration
+	if batch.Key != configuration.GetMemberKeys(batch.Member).Payment {
+		return slices.Contains(m.config.Network.ListPaymentKeys(configuration, batch.Member), batch.Key)
+	}
+	return m.getFinalTimeMs() >= ledger.GetLateDeadlineMs(m.config.Network, batch.Reference) && !m.canSignExpiry(passed)
 }

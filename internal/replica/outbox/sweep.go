@@ -49,18 +49,18 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 		return nil
 	}
 	finalityLag := m.config.GetTime().Sub(time.UnixMilli(finalTimeMs)) - m.router.getStatus().allowance.DistanceDelay
-	m.markerPacer.advanceLimit(finalTimeMs, submission.GetBacklogSpeed(finalityLag), due)
-	if !checksAll && m.markerPacer.maxExpiryMs < finalTimeMs {
-		due, m.minExpiryMs = slices.DeleteFunc(due, m.markerPacer.isPostponed), m.markerPacer.maxExpiryMs
+	m.expiryPacer.advanceLimit(finalTimeMs, submission.GetBacklogSpeed(finalityLag), due)
+	if !checksAll && m.expiryPacer.maxExpiryMs < finalTimeMs {
+		due, m.minExpiryMs = slices.DeleteFunc(due, m.expiryPacer.isPostponed), m.expiryPacer.maxExpiryMs
 	}
 	// The order of the effects must not depend on that of the map.
 	slices.SortFunc(due, func(a, b *record) int {
 		return cmp.Or(bytes.Compare(a.operation.ID[:], b.operation.ID[:]), cmp.Compare(a.operation.Member, b.operation.Member))
 	})
-	clear(m.forwardedDigests)
+	var late lateWork
 	for _, pending := range due {
 		m.assignBacklog(pending)
-		write, err := m.checkRecord(pending, hasHistoryGap)
+		write, err := m.checkRecord(pending, hasHistoryGap, &late)
 		if err != nil {
 			return fmt.Errorf("find operation %s of member %d: %w", pending.operation.ID, pending.operation.Member, err)
 		}
@@ -73,7 +73,7 @@ func (m *Machine) sweepRecords(checksAll bool) error {
 			m.minExpiryMs = min(m.minExpiryMs, pending.getCheckTimeMs())
 		}
 	}
-	if err := cmp.Or(m.requestProvenMarkers(), m.endUnknownRecords(unknown)); err != nil {
+	if err := cmp.Or(m.sendLateWork(&late), m.endUnknownRecords(unknown)); err != nil {
 		return err
 	}
 	return m.expireRecords(expired, hasHistoryGap)
@@ -89,11 +89,7 @@ const (
 )
 
 // checkRecord resolves pending if the ledger has ended it, and otherwise advances its expiry.
-func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, error) {
-	// A new epoch may have restored the key's authority. If the node is not current yet, a later sweep must request the marker.
-	if pending.markerDeadlineMs == untilNextEpochMs {
-		pending.markerDeadlineMs = 0
-	}
+func (m *Machine) checkRecord(pending *record, hasHistoryGap bool, late *lateWork) (sweepWrite, error) {
 	operation := pending.operation
 	entries, err := m.readEntries(operation.GetKey())
 	if err != nil {
@@ -103,12 +99,12 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, 
 	isEnded, isPassed := entries.hasEnded(operation), m.isPassed(operation)
 	isUnknown := isPassed && !entries.CoversLifetime(m.config.Network, operation)
 	facts := m.collectFacts(operation, State{Operation: operation}, &entries, hasHistoryGap)
-	step := facts.decideExpiry()
-	pending.isCanceled, pending.awaitsHistory = isEnded && state.Status == StatusExpired, false
+	mustWait := !facts.isCurrent || facts.hasHistoryGap
+	pending.isCanceled, pending.awaitsHistory = isEnded && state.Status == StatusExpired && !state.HasPosition(), false
 	switch {
 	case isEnded && entries.Missing != nil:
 		m.endRecord(pending, Result{Err: m.describeMissingHistory(&entries)})
-	case isEnded && (!pending.isCanceled || step != stepWait):
+	case isEnded && (!pending.isCanceled || !mustWait):
 		m.resolveRecord(pending, state)
 	// The missing marker may hold the attempt, and then has its own event.
 	case m.canRecoverHistory(operation.Member) && (isUnknown || m.isEndedByMissingMarker(operation, &entries)):
@@ -119,10 +115,16 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool) (sweepWrite, 
 		pending.resolution = Result{Err: entries.Missing}
 		return writeUnknownOutcome, nil
 	case !isPassed && !isEnded:
-	case step == stepWait:
+	case mustWait:
 		pending.awaitsHistory = facts.hasHistoryGap
-	case step == stepExpire || !m.requestMarker(pending):
+	// Only an attempt from before protocol version 4 can have an ID that is dated ahead.
+	case facts.hasMarker, m.isRemoved(operation.Member), checkIDTime(m.final.Configuration, operation.ID, m.getLedgerTimes().maxExpiryMs) != nil:
 		return writeExpiry, nil
+	case m.requestExpiry(pending, late):
+	case !needsMarker(operation.Kind):
+		return writeExpiry, nil
+	case m.needsNewSignature(pending.batch):
+		m.endRecord(pending, Result{Err: fmt.Errorf("id %s: %w", operation.ID, ErrOutdatedSignature)})
 	}
 	return writeNothing, nil
 }

@@ -141,11 +141,6 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	query := newQueryParser(request)
-	notSentBefore := query.parseTime("not_sent_before")
-	if query.err != nil {
-		return query.err
-	}
 	var body client.SignedBatch
 	if err := decodeBody(writer, request, maxItemBodyBytes, &body); err != nil {
 		return err
@@ -162,9 +157,8 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	}
 	readiness := s.getReadiness()
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
-	options.omitMemos = options.omitMemos || !submission.HasAuthority(s.Store.GetHead().Configuration, batch)
-	historyErr := s.checkIDHistory(batch, notSentBefore, s.Store.CheckIDCoverage(batch.Member))
-	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), historyErr, s.checkBatchDeadlines(batch), s.tryGovernanceAction(batch))
+	options.omitMemos = options.omitMemos || !submission.HasAuthorityAt(s.Store.GetHead().Configuration, batch, s.GetTime().UnixMilli())
+	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), s.checkBatchDeadlines(batch), s.tryGovernanceAction(batch))
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginBatchSubmission(request, batch, options, refusal))
 	return s.writeResults(request.Context(), writer, results, options, readiness)
 }

@@ -7,18 +7,17 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // cursorWaitTimeout covers the usual lag behind the node that issued a cursor. Browsers' EventSource
 // does not reconnect after a refusal.
 const cursorWaitTimeout = 2 * time.Second
 
-// resolveCursor returns the start of member's stream. field is the parameter or header that holds text.
-func (s *server) resolveCursor(ctx context.Context, member protocol.MemberIndex, field, text string) (memberevent.Cursor, error) {
+// resolveCursor returns the start of a stream. field is the parameter or header that holds text.
+func (s *server) resolveCursor(ctx context.Context, field, text string) (memberevent.Cursor, error) {
 	ledgerID := memberevent.GetLedgerID(s.Network.GenesisHash)
 	if text == client.CursorLatest {
-		return s.getLatestCursor(member)
+		return s.getLatestCursor()
 	}
 	cursor, isValid := memberevent.ParseCursor(text)
 	if !isValid {
@@ -33,7 +32,7 @@ func (s *server) resolveCursor(ctx context.Context, member protocol.MemberIndex,
 }
 
 // getLatestCursor refuses an outdated checkpoint, after which old events would pass for new ones.
-func (s *server) getLatestCursor(member protocol.MemberIndex) (cursor memberevent.Cursor, _ error) {
+func (s *server) getLatestCursor() (cursor memberevent.Cursor, _ error) {
 	if status := s.Node.GetStatus(); status.State != client.NodeReady {
 		return cursor, describeUnreadiness(&status)
 	}
@@ -42,11 +41,7 @@ func (s *server) getLatestCursor(member protocol.MemberIndex) (cursor membereven
 		return cursor, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "cursor: the node cannot tell the latest position, since its checkpoint of %s is not current",
 			s.Network.GetSlotTime(head.Slot).Format(time.RFC3339Nano))
 	}
-	cursor = memberevent.Cursor{Position: head.LedgerSize, ExpirySequence: memberevent.GetSlotSequence(head.Slot), LedgerID: memberevent.GetLedgerID(s.Network.GenesisHash)}
-	if member == s.Self {
-		cursor.ExpirySequence = s.Submissions.GetLastExpirySequence()
-	}
-	return cursor, nil
+	return memberevent.Cursor{Position: head.LedgerSize, LedgerID: memberevent.GetLedgerID(s.Network.GenesisHash)}, nil
 }
 
 // waitForCursor refuses a position beyond the ledger, which would hide every entry before it.

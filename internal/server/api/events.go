@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -43,14 +41,11 @@ type eventStream struct {
 	member                      protocol.MemberIndex
 	includeTentative, omitMemos bool
 	startsAtLatest              bool
-	replaysExpiries             bool // The stream started at a plain position.
 	cursor                      memberevent.Cursor
 	// readLimit follows the number of entries that fit in a step, because the others would be read again.
 	readLimit int
 	// reachedHeadAt selects the worker pool.
 	reachedHeadAt time.Time
-	// expiries were read and wait for position to reach their ledger size.
-	expiries []outbox.Expiry
 	// announced is the unfinalized chain whose entries were sent as tentative events.
 	announced []*ledger.Diff
 }
@@ -67,8 +62,7 @@ func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
 		cursorField, cursorText = "Last-Event-ID", lastEventID
 	}
 	stream.member, stream.startsAtLatest = member, cursorText == client.CursorLatest
-	stream.replaysExpiries = !stream.startsAtLatest && !strings.Contains(cursorText, "-")
-	stream.cursor, err = s.resolveCursor(request.Context(), member, cursorField, cursorText)
+	stream.cursor, err = s.resolveCursor(request.Context(), cursorField, cursorText)
 	if err == nil {
 		_, err = s.Store.FindCoveredEnd(member, stream.cursor.Position)
 		if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned && member == s.Self {
@@ -176,13 +170,7 @@ func (e *eventStream) sendChanges(ctx context.Context, workers *httpserver.Worke
 	if err := e.sendReversals(ctx, head, chain); err != nil {
 		return err
 	}
-	err := workers.RunStep(ctx, func() error {
-		nextExpiryPosition, err := e.appendExpiries()
-		if err != nil {
-			return err
-		}
-		return e.appendFinalChunk(min(nextExpiryPosition, head.Checkpoint.LedgerSize))
-	})
+	err := workers.RunStep(ctx, func() error { return e.appendFinalChunk(head.Checkpoint.LedgerSize) })
 	if err != nil || e.cursor.Position != head.Checkpoint.LedgerSize {
 		return err
 	}
@@ -192,45 +180,6 @@ func (e *eventStream) sendChanges(ctx context.Context, workers *httpserver.Worke
 	}
 	e.announced = chain
 	return nil
-}
-
-// appendExpiries sends the expiries that precede position, and returns a position before which no
-// other expiry is due. An expiry thus precedes the entry of a later attempt with the same ID.
-func (e *eventStream) appendExpiries() (_ uint64, err error) {
-	if len(e.expiries) == 0 && e.member == e.Self {
-		if e.expiries, err = e.Submissions.ReadExpiries(e.cursor.ExpirySequence, readChunkSize); err != nil {
-			return 0, fmt.Errorf("%w: %w", outbox.ErrInterrupted, err)
-		}
-	}
-	if len(e.expiries) == 0 {
-		return math.MaxUint64, nil
-	}
-	for ; len(e.expiries) > 0 && e.output.Len() < stepSizeBytes; e.expiries = e.expiries[1:] {
-		if e.expiries[0].LedgerSize > e.cursor.Position {
-			return e.expiries[0].LedgerSize, nil
-		}
-		isSuperseded, err := e.isSuperseded(&e.expiries[0])
-		if err != nil {
-			return 0, err
-		}
-		if e.cursor.ExpirySequence = e.expiries[0].Sequence; isSuperseded {
-			continue
-		}
-		if err := e.appendEvent(client.EventExpiry, e.expiries[0].State); err != nil {
-			return 0, err
-		}
-	}
-	return e.cursor.Position, nil
-}
-
-// isSuperseded reports whether the consumer has passed the payment of expiry's ID, at a node that lacks the expiry.
-// It would take that expiry for the ID's outcome.
-func (e *eventStream) isSuperseded(expiry *outbox.Expiry) (bool, error) {
-	if e.replaysExpiries || expiry.LedgerSize == e.cursor.Position {
-		return false, nil
-	}
-	resolution, err := e.Store.ResolveID(expiry.Operation.GetKey())
-	return resolution.IsApplied() && resolution.Entry.Position < e.cursor.Position, err
 }
 
 // sendReversals leaves in announced only a prefix of chain.
@@ -259,7 +208,8 @@ func (e *eventStream) sendReversals(ctx context.Context, head statestore.Head, c
 func (e *eventStream) sendTentativeEntries(ctx context.Context, eventType client.EventType, diff *ledger.Diff) {
 	var entries []ledger.Entry
 	for entry := range diff.GetEntries() {
-		if entry.Operation.Kind != protocol.KindExpiryMarker && memberevent.InvolvesMember(entry.Operation, e.member) {
+		isExpiry := entry.Operation.Kind == protocol.KindExpiryMarker || entry.Outcome == protocol.OutcomeExpiredEntry
+		if !isExpiry && memberevent.InvolvesMember(entry.Operation, e.member) {
 			entries = append(entries, entry)
 		}
 	}
@@ -339,7 +289,7 @@ func (e *eventStream) appendEntryEvents(entry ledger.Entry) error {
 	e.cursor.AdvanceTo(entry.Position)
 	next := e.cursor
 	next.AdvanceTo(entry.Position + 1)
-	if !memberevent.InvolvesMember(entry.Operation, e.member) {
+	if !memberevent.IsEvent(entry, e.member) {
 		e.cursor = next
 		return nil
 	}

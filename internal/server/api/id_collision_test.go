@@ -69,7 +69,7 @@ func TestMarkerAfterTheDuplicateWindowHidesNoPayment(t *testing.T) {
 }
 
 func TestMarkerNeverPassesForAPayment(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	expired := newScenarioTransfer(1, 500)
 	marker, unsent := s.commitExpiry(expired), newCollidingTransfer(expired)
 	s.requireLookup("404 retryable", unsent, s.Nodes...)
@@ -96,7 +96,7 @@ func TestMarkerOfAMarkerLeavesTheTransferExpired(t *testing.T) {
 }
 
 func TestPendingTransferExpiresIfAMarkerTakesItsID(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	transfer := newScenarioTransfer(1, 500)
 	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
 	s.commitExpiry(newCollidingTransfer(transfer))
@@ -106,7 +106,7 @@ func TestPendingTransferExpiresIfAMarkerTakesItsID(t *testing.T) {
 }
 
 func TestNodeTakesNoMarkerAndNoCollidingID(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	paid, pending := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500)
 	s.commitOperation(paid)
 	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(pending))
@@ -181,7 +181,7 @@ func TestReleasedReservationHidesNoLaterPaymentOfItsID(t *testing.T) {
 }
 
 func TestAuditPassesWithIDsThatDifferByTheMarkerMask(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	first, second, third := newScenarioTransfer(1, 1), newScenarioTransfer(2, 1), newScenarioTransfer(3, 1)
 	require.Len(t, s.CommitOperations(first, newCollidingTransfer(first), second), 3)
 	// The marker makes the ledger read the toggled ID of the operations after it.

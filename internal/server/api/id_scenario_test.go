@@ -129,10 +129,13 @@ func (s *idScenario) commitOperation(operation protocol.Operation) ledger.Entry 
 	return entries[0]
 }
 
-// commitExpiry gives attempt the expiry of the last block, and commits its marker.
+// commitExpiry gives attempt the expiry of the last block, and commits it, or before protocol version 4 its marker.
 func (s *idScenario) commitExpiry(attempt protocol.Operation) ledger.Entry {
 	s.t.Helper()
 	attempt.ExpiresAtMs = s.GetTime().UnixMilli()
+	if must(s.archive.Client.GetNetwork(s.t.Context())).ProtocolVersion >= protocol.Version4 {
+		return s.commitOperation(attempt)
+	}
 	return s.commitOperation(*attempt.BuildExpiryMarker(0, true))
 }
 

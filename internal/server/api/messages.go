@@ -152,7 +152,7 @@ func (n *localNode) planMessage(ctx context.Context, data []byte, options paymen
 }
 
 func (s *server) describePlanError(err error) error {
-	if errors.Is(err, paymentfile.ErrMissingHistory) && s.Submissions.CanRecoverHistory() {
+	if errors.Is(err, paymentfile.ErrMissingHistory) {
 		return fmt.Errorf("nothing was sent: %w", outbox.ErrHistoryGap)
 	} else if errors.Is(err, paymentfile.ErrNotCurrent) || errors.Is(err, paymentfile.ErrNeedsVersion4) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%s", flagReplacer.Replace(err.Error()))

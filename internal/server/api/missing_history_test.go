@@ -106,7 +106,7 @@ func TestNoAttemptFollowsAnOutcomeInAGap(t *testing.T) {
 }
 
 func TestExpiryWhoseMarkerIsInAGapHasOneEvent(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	transfer := newScenarioTransfer(1, 500)
 	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
 	s.StopNode(s.debtor)
@@ -121,7 +121,7 @@ func TestExpiryWhoseMarkerIsInAGapHasOneEvent(t *testing.T) {
 }
 
 func TestRelayedExpiryIsUnknownOnceItsMarkerIsPruned(t *testing.T) {
-	s := newIDScenario(t)
+	s := newVersion3Scenario(t)
 	transfer := newScenarioTransfer(1, 500)
 	transfer.Creditor, transfer.ExpiresAtMs = 3, time.Now().Add(time.Minute).UnixMilli()
 	require.Nil(t, s.submitBatch(s.creditor, transfer).Error)

@@ -50,7 +50,11 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return withReason(invalid.Reason, newFieldProblem(http.StatusUnprocessableEntity, invalid.Field, "%s", invalid.Detail))
 	}
 	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {
-		return s.describePruned(pruned)
+		problem := s.describePruned(pruned)
+		if _, isUnverifiable := errors.AsType[*outbox.UnverifiableIDError](err); isUnverifiable {
+			problem.Field, problem.Detail = "id", err.Error()
+		}
+		return problem
 	}
 	if problem := describeTokenError(err); problem != nil {
 		return problem
@@ -76,7 +80,9 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		problem := newProblem(http.StatusConflict, client.CodeIDConflict, "id: %v", err)
 		problem.Field = "id"
 		return withReason("AM05", problem)
-	case errors.Is(err, outbox.ErrIDCollision):
+	case errors.Is(err, outbox.ErrOutdatedSignature):
+		return newProblem(http.StatusConflict, client.CodeOutdatedSignature, "%v", err)
+	case errors.Is(err, outbox.ErrIDCollision), errors.Is(err, outbox.ErrIDAhead):
 		return withReason("CH16", newFieldProblem(http.StatusUnprocessableEntity, "id", "%v", err))
 	case errors.Is(err, outbox.ErrInvalidExpiry):
 		return withReason("DT01", newFieldProblem(http.StatusUnprocessableEntity, "expires_at", "%v", err))

@@ -2,11 +2,9 @@ package api
 
 import (
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
@@ -28,23 +26,6 @@ func (s *server) markAwaitingBackfill(problem *client.Problem) *client.Problem {
 		problem.Detail += "; repeat it when history.member_gaps in the node's status is empty"
 		problem.IsRetryable, problem.RetryAfterSeconds = true, httpserver.RetryAfterSeconds
 	}
-	return problem
-}
-
-// checkIDHistory returns the reason to refuse the new attempts of another member's batch, if one of their IDs may
-// have been paid in history that this node lacks. Beyond the duplicate window, the ledger would pay it again.
-// pruned is the result of CheckIDCoverage.
-func (s *server) checkIDHistory(batch *protocol.Batch, notSentBefore time.Time, pruned error) error {
-	hasPayment := slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind.HasAmount() })
-	if pruned == nil || batch.Member == s.Self || !hasPayment {
-		return nil
-	}
-	problem := s.convertToProblem(pruned)
-	if !notSentBefore.Before(problem.AvailableFrom.Time) {
-		return nil
-	}
-	problem.Field, problem.Detail = "not_sent_before", "this node knows the member's IDs only from "+problem.AvailableFrom.Time.Format(time.RFC3339Nano)+
-		" on, so it cannot tell whether one was paid; set not_sent_before to when the batch's IDs were first used, or use a node that keeps all history"
 	return problem
 }
 

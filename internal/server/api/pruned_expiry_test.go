@@ -16,15 +16,12 @@ func TestLookUpOfAPrunedExpiryIsNotAnAbsence(t *testing.T) {
 	transfer.ExpiresAt = time.Now().Add(time.Minute)
 	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
 	ledger.AdvanceTime(2 * time.Minute)
-	for range 2 { // The attempt, and its marker.
-		ledger.ExecuteBlock(1)
-		ledger.Commit()
-	}
+	ledger.ExecuteBlock(1)
+	ledger.Commit()
 	observer := ledger.Nodes[2]
 	ledger.PruneHistory(observer)
 	var actual *client.Problem
 	require.ErrorAs(t, getError(observer.Client.GetTransfer(t.Context(), remitter, transfer.ID, client.Options{})), &actual)
 	require.Equal(t, client.CodeHistoryPruned, actual.Code)
-	require.True(t, actual.IsRetryable)
-	require.Nil(t, actual.Position, "a position states that the ID is consumed")
+	require.NotNil(t, actual.Position, "a position states that the ID is consumed")
 }

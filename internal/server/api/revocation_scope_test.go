@@ -168,7 +168,7 @@ func TestRevocationEndsAWaitingLookUp(t *testing.T) {
 }
 
 func TestMarkerUnderTheIDOfARevocationDoesNotHideIt(t *testing.T) {
-	ledger := apitest.NewLedgerWithSecondary(t)
+	ledger := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion3Fixture(4, 4, 4))
 	clerk, id := connectWithToken(t, ledger.Nodes[1], clerkRequest).Client, tokenstore.ComputeNameRevocationID("clerk", 0)
 	ledger.CommitOperations(protocol.Operation{Kind: protocol.KindTokenRevocation, ID: id})
 	ledger.PassDuplicateWindow()

@@ -71,7 +71,7 @@ func (s *server) listSubmissionRoutes() []route {
 			s.submitTransfer, client.TransferRequest{}, client.Operation{}),
 		{id: "submitBatch", method: http.MethodPost, path: "/v1/batches", summary: "Submit a batch that any member signed",
 			handle: s.submitBatch, request: client.SignedBatch{}, response: client.Results{}, parameters: append([]queryParameter{
-				{"not_sent_before", huma.TypeString, "An RFC 3339 time before which no ID of the batch was sent. A node that lacks older IDs of the batch's member requires it."},
+				{"not_sent_before", huma.TypeString, "Ignored. A node that lacks the member's older IDs takes the time from a UUID of version 7."},
 			}, responseParameters...)},
 		newSubmissionRoute("cancelOperation", "/v1/cancellations", "Make an ID of this node's member unpaid forever, unless it has an outcome already",
 			s.cancelOperation, client.CancellationRequest{}, client.Operation{}),

@@ -290,7 +290,7 @@ func (l *transferListing) readPending() (err error) {
 	return err
 }
 
-// readExpired reads the expiries that only this node has, and then those that markers of version 2 hold.
+// readExpired reads the expiries that only this node has, and then those that entries and markers record.
 func (l *transferListing) readExpired() error {
 	if l.markerCursor == nil {
 		err := l.readLocalExpiries()
@@ -298,20 +298,20 @@ func (l *transferListing) readExpired() error {
 			return err
 		}
 	}
-	// A full page still reads one marker, to learn its cursor.
-	page, err := l.Store.ListEntries(memberhistory.Filter{Kinds: []protocol.OperationKind{protocol.KindExpiryMarker}},
+	// A full page still reads one entry, to learn its cursor.
+	page, err := l.Store.ListEntries(memberhistory.Filter{Status: memberhistory.StatusExpired},
 		statestore.PageQuery{Cursor: l.markerCursor, IsDescending: true, Limit: max(1, l.limit-len(l.states))})
 	if page.NextCursor != nil {
 		l.nextCursor = markerCursorPrefix + strconv.FormatUint(*page.NextCursor, 10)
 	}
-	for _, marker := range page.Entries {
+	for _, entry := range page.Entries {
 		if len(l.states) == l.limit || err != nil {
-			l.nextCursor = markerCursorPrefix + strconv.FormatUint(marker.Position, 10)
+			l.nextCursor = markerCursorPrefix + strconv.FormatUint(entry.Position, 10)
 			break
 		}
-		if attempt := marker.Operation.DecodeExpiredAttempt(); attempt != nil {
-			err = l.examineAttempt(attempt, func(state outbox.State) bool {
-				return state.Status == outbox.StatusExpired && state.Marker == protocol.NewPredecessor(marker.Position)
+		if expired := outbox.NewEventState(entry); expired.Status == outbox.StatusExpired {
+			err = l.examineAttempt(expired.Operation, func(state outbox.State) bool {
+				return state.Status == outbox.StatusExpired && state.Marker == expired.Marker && state.Position == expired.Position
 			})
 		}
 	}
@@ -320,7 +320,7 @@ func (l *transferListing) readExpired() error {
 
 // isLocalExpiry reports whether state is an expiry whose attempt no readable marker holds.
 func (l *transferListing) isLocalExpiry(state outbox.State) bool {
-	if state.Status != outbox.StatusExpired {
+	if state.Status != outbox.StatusExpired || state.HasPosition() {
 		return false
 	}
 	if state.Marker == protocol.NoPredecessor {
@@ -339,12 +339,25 @@ func (l *transferListing) readLocalExpiries() error {
 				l.nextCursor = strconv.FormatUint(sequence, 10)
 				return err
 			}
-			sequence, err = expiry.Sequence, l.examineAttempt(expiry.Operation, l.isLocalExpiry)
+			sequence, err = expiry.Sequence, l.examineLocalExpiry(expiry.State)
 		}
 		if len(expiries) == 0 || err != nil {
 			return err
 		}
 	}
+}
+
+// examineLocalExpiry lists the expiries of a read-only ledger as of its last checkpoint, since that never becomes current.
+func (l *transferListing) examineLocalExpiry(expired outbox.State) error {
+	err := l.examineAttempt(expired.Operation, l.isLocalExpiry)
+	if !errors.Is(err, outbox.ErrNotCurrent) || !l.head.Configuration.IsReadOnly() {
+		return err
+	}
+	resolution, err := l.Store.ResolveID(expired.Operation.GetKey())
+	if err == nil && resolution.Entry.Operation == nil {
+		l.states = append(l.states, expired)
+	}
+	return err
 }
 
 // examineAttempt adds attempt if it is the latest of its ID, and the state of a look-up satisfies isListed.
@@ -357,7 +370,7 @@ func (l *transferListing) examineAttempt(attempt *protocol.Operation, isListed f
 	switch {
 	case errors.Is(err, outbox.ErrAnnounced): // A later attempt follows it.
 		return nil
-	case errors.Is(err, outbox.ErrNodeRemoved): // The operator needs these to repeat them at another node.
+	case errors.Is(err, outbox.ErrNodeRemoved), errors.Is(err, outbox.ErrNodeIsolated): // The operator needs these to repeat them at another node.
 		state, isFound, err = outbox.State{Operation: attempt}, true, nil
 	}
 	if err != nil && !errors.Is(err, outbox.ErrUndetermined) {

@@ -167,7 +167,6 @@ func (r *resolver) resolveConsensus(f *File, config *node.Config) {
 		r.recordError("consensus.stall_timeout", fmt.Errorf("%q is not a duration of at least %s, such as \"30s\"", f.Consensus.StallTimeout, minStallTimeout))
 	}
 	config.MaxIDFilterSizeBytes = r.resolveIDFilterLimit(f)
-	config.AcceptsUnverifiableIDs = f.History.AcceptsUnverifiableIDs
 	config.StallTimeout = stallTimeout
 	config.VoteDissemination, err = voterelay.ParseMode(f.Consensus.VoteDissemination)
 	r.recordError("consensus.vote_dissemination", err)

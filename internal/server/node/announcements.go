@@ -4,14 +4,10 @@ import (
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 )
 
 // handleOutboxFrame takes announcements only from a node of the same member.
 func (n *node) handleOutboxFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
-	if messageType == outboxservice.TypePaymentQuery || messageType == outboxservice.TypePaymentReport {
-		return n.submissions.HandlePaymentFrame(from, messageType, payload)
-	}
 	if !slices.Contains(n.listTokenPeers(), from) {
 		driver{n}.CountDrop("foreign_announcements")
 		return nil

@@ -45,8 +45,6 @@ type Config struct {
 	// Collectors are metrics of the process that the node serves with its own.
 	Collectors []prometheus.Collector
 
-	// AcceptsUnverifiableIDs is that of outbox.Settings.
-	AcceptsUnverifiableIDs bool
 	// MaxIDFilterSizeBytes is that of statestore.Config.
 	MaxIDFilterSizeBytes int
 	// StallTimeout, IgnoresStalls and MinimumLead are those of consensus.Config.

@@ -104,31 +104,16 @@ func (n *node) findLastIdentityEpoch(key protocol.PublicKey) (number uint32, isF
 	return 0, false
 }
 
-// hasUnrevokedKey reports whether the key of batch is or was the payment key of its member, and no revocation has followed.
-// The revocation of a later key counts too, because a compromised machine also holds the earlier ones.
-func (n *node) hasUnrevokedKey(batch *protocol.Batch) bool {
-	for number := int(n.network.GetCurrentEpoch().Number); number >= 0; number-- {
-		epoch, _ := n.network.GetEpoch(uint32(number)) // Every earlier epoch is known.
-		switch epoch.GetMemberKeys(batch.Member).Payment {
-		case protocol.PublicKey{}:
-			return false
-		case batch.Key:
-			return true
-		}
-	}
-	return false
-}
-
 // handleReplacedNodeFrame implements transport.Config.HandleHandoff.
 func (n *node) handleReplacedNodeFrame(messageType protocol.MessageType, payload []byte) error {
 	if messageType != submission.BatchMessageType {
 		return fmt.Errorf("message type is %d, expected %d", messageType, submission.BatchMessageType)
 	}
-	return n.handleHandoffFrame(n.self, payload, true)
+	return n.handleHandoffFrame(n.self, payload)
 }
 
-// handleHandoffFrame processes the batches of a removed or replaced node of this member. They get markers from their debtors, and enter no block.
-func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte, isReplaced bool) error {
+// handleHandoffFrame processes the batches of a removed or replaced node of this member. Their debtors record their expiries.
+func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte) error {
 	if len(payload) > 2*protocol.MaxBatchSizeBytes {
 		return submission.ErrOversized
 	}
@@ -141,9 +126,6 @@ func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte, isR
 	message := decoded.(*submission.BatchMessage)
 	if err := n.network.Verify(message); err != nil {
 		return err
-	}
-	if isReplaced { // A batch does not show whether it was signed before or after a theft of the machine's keys.
-		message.Batches = slices.DeleteFunc(message.Batches, func(batch *protocol.Batch) bool { return !n.hasUnrevokedKey(batch) })
 	}
 	n.submissions.HandleBatches(from, message.Batches)
 	for _, batch := range message.Batches {

@@ -75,7 +75,7 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	require.NoError(t, err)
 	require.Equal(t, client.StatusFinal, paid.Status)
 
-	c.startNode(testSignerCount, secondary.config)
+	secondary = c.startNode(testSignerCount, secondary.config)
 	require.Eventually(t, func() bool {
 		actual, err := primary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
 		return err == nil && actual.Status == client.StatusExpired
@@ -87,6 +87,8 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	expired, err := primary.ListTransfers(t.Context(), client.TransferQuery{Status: client.StatusExpired})
 	require.NoError(t, err)
 	require.Len(t, expired.Transfers, 1)
+	_, err = secondary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
+	require.ErrorContains(t, err, "repeat the request at another node")
 }
 
 // addKeyEpoch starts an epoch in which changeKeys has modified the members.
@@ -135,18 +137,6 @@ func TestHandoffPeriodStartsWithTheReplacementAndEnds(t *testing.T) {
 	require.True(t, n.isWithinHandoffPeriod(replaced.Keys.Identity, transitions, endTime))
 	require.False(t, n.isWithinHandoffPeriod(replaced.Keys.Identity, transitions, endTime.Add(time.Second)))
 	require.False(t, n.isWithinHandoffPeriod(replaced.Keys.Identity, transitions[:1], endTime))
-}
-
-func TestRevocationExcludesEveryEarlierPaymentKeyFromAHandoffSession(t *testing.T) {
-	n := &node{network: protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)}
-	for _, key := range []protocol.PublicKey{{1}, {2}, {}, {3}, {4}} {
-		addKeyEpoch(n.network, func(members []protocol.Member) { members[1].Keys.Payment = key })
-	}
-	for key, expected := range map[protocol.PublicKey]bool{{}: false, {1}: false, {2}: false, {3}: true, {4}: true, {5}: false} {
-		require.Equal(t, expected, n.hasUnrevokedKey(&protocol.Batch{Member: 1, Key: key}), key)
-	}
-	require.True(t, n.hasUnrevokedKey(&protocol.Batch{Key: protocoltest.GetSigner(0, "payment").GetPublicKey()}))
-	require.False(t, n.hasUnrevokedKey(&protocol.Batch{Key: protocol.PublicKey{4}}))
 }
 
 func TestHandoffSessionExpiresNoIDUnderARevokedPaymentKey(t *testing.T) {

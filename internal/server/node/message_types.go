@@ -17,5 +17,4 @@ import (
 var optionalMessageTypes = []protocol.MessageType{
 	typeTokens, typeTokenProof, signerhealth.TypeReport, backfill.TypeRequest, backfill.TypeResponse, backfill.TypeCertificateRequest, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
 	submission.QuotaMessageType, replica.TypeLagNotice, outboxservice.TypeAnnouncements, outboxservice.TypeConfirmation,
-	outboxservice.TypePaymentQuery, outboxservice.TypePaymentReport,
 }

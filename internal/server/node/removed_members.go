@@ -14,7 +14,7 @@ import (
 // handleRemovedMemberFrame drops every frame other than a catch-up request, or the handoff of a node of this member.
 func (n *node) handleRemovedMemberFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
 	if messageType == submission.BatchMessageType && n.network.GetPeerEpoch().GetOwner(from) == n.member {
-		return n.handleHandoffFrame(from, payload, false)
+		return n.handleHandoffFrame(from, payload)
 	}
 	if !catchup.IsRequest(messageType) {
 		driver{n}.CountDrop("removed_member")

@@ -59,7 +59,7 @@ func (n *node) openTokens() error {
 		IdentityKey:          protocol.NewSigner(n.Keys.Identity).GetPublicKey(),
 		FindRegistrationTime: n.findRegistrationTime,
 		ListFormerPeers:      n.listFormerTokenPeerKeys,
-		CountNodes:           n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof, AcceptsUnverifiableIDs: n.AcceptsUnverifiableIDs,
+		CountNodes:           n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof,
 	})
 	metrics := promauto.With(n.registry)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_tokens", Help: "Named tokens, including revoked ones."},

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -96,29 +95,6 @@ func TestRemovedSecondaryAcknowledgesNothingAndSendsClientsElsewhere(t *testing.
 			requireResults(t, append(f.lookUpOperation(stranded), f.submitSigned(newTransfer(4, 5, f.getExpiryMs(500)))...), outbox.ErrUndetermined, outbox.ErrUndetermined)
 		})
 	}
-}
-
-// peersWithout is a protocol.PeerView in which one node is not live.
-type peersWithout protocol.MemberIndex
-
-func (p peersWithout) GetRoundTripTime(node protocol.MemberIndex) (time.Duration, bool) {
-	return time.Millisecond, node != protocol.MemberIndex(p)
-}
-
-func TestExpiredBatchIsForwardedToALiveNodeOfItsDebtor(t *testing.T) {
-	f := newFixture(t, addSecondary, func(config *Config) { config.Self, config.Peers = 1, peersWithout(0) })
-	require.NoError(t, f.stopService())
-	forwards := make(chan protocol.Envelope, 16)
-	f.config.Send = func(envelope protocol.Envelope) {
-		if slices.Contains(envelope.Recipients, secondaryIndex) {
-			forwards <- envelope
-		}
-	}
-	f.openService()
-	requireResults(t, f.submitSigned(newTransfer(1, 5, f.getExpiryMs(10))), outbox.StatusPending)
-	f.commitBatches(11)
-	message := receiveValue(t, forwards).Message.(*submission.BatchMessage)
-	require.True(t, message.IsRelevantTo(f.config.Network.GetCurrentEpoch(), secondaryIndex))
 }
 
 func TestPaymentUnderTheToggledIDBlocksNoTokenRevocation(t *testing.T) {

@@ -57,11 +57,20 @@ func (c *cluster) addNode(member protocol.MemberIndex) {
 	}))
 }
 
+// setDuplicateWindow must precede the first request. It leaves the genesis hash unchanged.
+func (c *cluster) setDuplicateWindow(window time.Duration) {
+	synctest.Wait()
+	c.chain.Network.Timing.DuplicateWindowMs = window.Milliseconds()
+	for _, node := range c.nodes {
+		node.config.Network.Timing.DuplicateWindowMs = window.Milliseconds()
+	}
+}
+
 func (c *cluster) getLedgerTimeMs() int64 {
 	return c.nodes[0].getExpiryMs(c.ledger.head.Checkpoint.Slot)
 }
 
-// collectBatches returns the unexpired batches that were ever sent. Node 0 receives those of node 1.
+// collectBatches returns the batches that were ever sent and can still get entries. Node 0 receives those of node 1.
 func (c *cluster) collectBatches() []*protocol.Batch {
 	synctest.Wait()
 	for index, node := range c.nodes {
@@ -76,7 +85,8 @@ func (c *cluster) collectBatches() []*protocol.Batch {
 		}
 	}
 	c.inTransit = slices.DeleteFunc(c.inTransit, func(batch *protocol.Batch) bool {
-		return !slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs >= c.getLedgerTimeMs() })
+		return ledger.GetLateDeadlineMs(c.chain.Network, batch.Reference) < c.getLedgerTimeMs() &&
+			!slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ExpiresAtMs >= c.getLedgerTimeMs() })
 	})
 	return slices.Clone(c.inTransit)
 }

@@ -11,7 +11,6 @@ import (
 // SubmitConcurrently equals one concurrent Submit for each operation. It passes each result to report once that
 // Submit would return, and calls flush before each wait.
 func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions, report func(index int, result outbox.Result), flush func()) {
-	s.refusePaidIDs(ctx, operations, &options)
 	waitCtx, cancel := context.WithTimeout(ctx, options.WaitTimeout)
 	defer cancel()
 	results, synced := s.admitOperations(operations, options, false)

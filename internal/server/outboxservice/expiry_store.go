@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -98,7 +97,7 @@ func decodeExpiry(value []byte) (outbox.Expiry, error) {
 func (e *expiryStore) StoreExpiries(operations []*protocol.Operation, checkpoint protocol.Checkpoint) error {
 	batch := e.database.NewBatch()
 	defer batch.Close()
-	sequence := max(e.lastSequence.Load(), memberevent.GetSlotSequence(checkpoint.Slot))
+	sequence := e.lastSequence.Load()
 	var value []byte
 	for _, operation := range operations {
 		value = codec.AppendUint(codec.AppendUint(value[:0], expiryFormatVersion), checkpoint.Slot)

@@ -1,8 +1,10 @@
 package outboxservice
 
 import (
+	"cmp"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,7 +24,7 @@ func TestSyncingNodeReportsNoExpiryBeforeVersion4(t *testing.T) {
 	f.submitOperations(transfer)
 	f.commitBatches(11)
 	f.isSyncing.Store(true)
-	f.commitBatches(1, f.receiveMarker())
+	f.commitBatches(1, f.receiveExpiry())
 	requireResults(t, f.lookUpOperation(transfer), outbox.ErrNotCurrent)
 	f.isSyncing.Store(false)
 	f.commitBatches(1)
@@ -38,7 +40,7 @@ func TestOwnNodeConfirmsTheExpiryOfAClientSignedAttempt(t *testing.T) {
 	f.commitBatches(11)
 	results := f.submitSigned(newTransfer(1, 5, f.getExpiryMs(10)))
 	f.commitBatches(1)
-	f.commitBatches(1, f.receiveMarker())
+	f.commitBatches(1, f.receiveExpiry())
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 	image := f.captureImage()
 	image.fs = vfs.NewCrashableMem()
@@ -52,14 +54,15 @@ func TestOwnNodeConfirmsTheExpiryOfAClientSignedAttempt(t *testing.T) {
 func TestExpiryAtAnotherNodeBindsTheOwnNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
+		c.setDuplicateWindow(time.Hour)
 		transfer := newTransfer(1, 5, c.getLedgerTimeMs()+1)
 		c.nodes[1].submitSigned(transfer)
 		c.commitBlock(nil)
 		requireResults(t, c.nodes[1].lookUpOperation(transfer), outbox.StatusPending)
-		for len(c.nodes[1].sent) > 0 { // The first forwarded copy is lost.
+		for len(c.nodes[1].sent) > 0 { // The first resend is lost.
 			<-c.nodes[1].sent
 		}
-		for range 2 * outbox.ForwardIntervalMs / clusterBlockMs {
+		for range 10_000 / clusterBlockMs {
 			c.commitBlock(c.collectBatches())
 		}
 		requireResults(t, c.nodes[1].lookUpOperation(transfer), outbox.StatusExpired)
@@ -67,20 +70,47 @@ func TestExpiryAtAnotherNodeBindsTheOwnNode(t *testing.T) {
 	})
 }
 
-func TestUnconfirmedExpiryLeavesTheOutbox(t *testing.T) {
+func (f *fixture) countHalfWindowSlots() protocol.Slot {
+	return f.config.Network.Timing.CountSlots(f.config.Network.Timing.DuplicateWindowMs / 2)
+}
+
+func (f *fixture) signAtHead(signer protocol.Signer, operations ...protocol.Operation) *protocol.Batch {
+	genesisHash := f.config.Network.GenesisHash
+	batch, err := protocol.SignBatch(genesisHash, signer, protocol.Reference{Slot: f.GetHead().Checkpoint.Slot, Block: genesisHash}, operations)
+	requireError(f.t, nil, err)
+	return batch
+}
+
+func TestForeignBatchNeedsANewSignatureAfterHalfTheWindow(t *testing.T) {
 	f := newFixture(t)
 	transfer := protocoltest.NewTransfer(1, 2, 1, 5, f.getExpiryMs(10))
 	results := f.submitSigned(transfer)
-	for range outbox.MaxForwardCount + 1 {
-		f.commitBatches(f.config.Network.Timing.CountSlots(outbox.ForwardIntervalMs) + 1)
-	}
-	requireResults(t, append(f.waitForResults(results), f.lookUpOperation(transfer)...), outbox.ErrUnconfirmedExpiry, outbox.ErrUnconfirmedExpiry)
+	f.commitBatches(f.countHalfWindowSlots())
+	requireResults(t, append(f.waitForResults(results), f.submitSigned(transfer)...), outbox.ErrOutdatedSignature, outbox.ErrOutdatedSignature)
 	f.requireEmpty()
-	f.commitBatches(1, f.signMarker(transfer))
-	requireResults(t, f.lookUpOperation(transfer), outbox.StatusExpired)
+	signedAgain := f.signAtHead(protocoltest.GetSigner(2, "payment"), transfer)
+	results = f.SubmitBatch(t.Context(), signedAgain, outbox.SubmitOptions{})
+	f.commitBatches(1, signedAgain)
+	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 }
 
-func TestHistoryGapRefusesPaymentsByDefault(t *testing.T) {
+// A replay of such a batch would give the paid ID an expired entry, once its payment has left the duplicate window.
+func TestBatchWithAnIDFromTheOlderHalfOfTheWindowIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.commitBatches(1, f.signBatch(newTransfer(1, 5, f.getExpiryMs(10))))
+	submitBesidePaid := func(number uint64, paidExpiryMs int64) []outbox.Result {
+		added := newTransfer(number, 5, f.getExpiryMs(f.GetHead().Checkpoint.Slot+10))
+		batch := f.signAtHead(f.config.PaymentSigner, newTransfer(1, 5, cmp.Or(paidExpiryMs, added.ExpiresAtMs)), added)
+		return f.SubmitBatch(t.Context(), batch, outbox.SubmitOptions{})
+	}
+	f.commitBatches(f.countHalfWindowSlots())
+	requireResults(t, submitBesidePaid(2, 0), outbox.StatusFinal, outbox.StatusPending)
+	f.commitBatches(1)
+	requireResults(t, submitBesidePaid(3, 0), outbox.StatusFinal, outbox.ErrBatchRefused)
+	requireResults(t, submitBesidePaid(3, f.getExpiryMs(10)), outbox.StatusFinal, outbox.ErrBatchRefused)
+}
+
+func TestHistoryGapRefusesPaymentsWithUndatedIDs(t *testing.T) {
 	f := newFixture(t)
 	f.hasGap.Store(true)
 	explicit := newTransfer(2, 5, f.getExpiryMs(50))
@@ -90,8 +120,4 @@ func TestHistoryGapRefusesPaymentsByDefault(t *testing.T) {
 	requireResults(t, f.submitOperations(revocation), outbox.StatusPending)
 	f.hasGap.Store(false)
 	requireResults(t, f.submitOperations(explicit), outbox.StatusPending)
-
-	f = newFixture(t, func(config *Config) { config.AcceptsUnverifiableIDs = true })
-	f.hasGap.Store(true)
-	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
 }

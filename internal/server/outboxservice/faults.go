@@ -35,13 +35,10 @@ func (s *Service) CheckDelivery() error {
 	return nil
 }
 
-// CanRecoverHistory reports whether the node expects a backfill to fill each gap in its member's history.
-func (s *Service) CanRecoverHistory() bool { return !s.config.AcceptsUnverifiableIDs }
-
 // CheckAdmission returns why the node refuses every new payment that another node of its member could make.
 func (s *Service) CheckAdmission() error {
 	var gapErr error
-	if !s.config.AcceptsUnverifiableIDs && s.config.Store.CheckIDCoverage(s.config.Self) != nil {
+	if s.config.Store.CheckIDCoverage(s.config.Self) != nil {
 		gapErr = outbox.ErrHistoryGap
 	}
 	return cmp.Or(gapErr, s.config.CheckPaymentKey(s.config.Store.GetHead().Configuration))

@@ -152,6 +152,7 @@ func TestBlockedWriteOfAnOutcomeHoldsNoRequest(t *testing.T) {
 				}
 			}
 			missing := &statestore.PrunedError{}
+			var isAdmitted atomic.Bool
 			f := newFixture(t, func(config *Config) {
 				config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 					if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && strings.Contains(operation.Path, expiryDirectoryName) {
@@ -161,16 +162,21 @@ func TestBlockedWriteOfAnOutcomeHoldsNoRequest(t *testing.T) {
 				}))
 				if isUnknown {
 					config.Store.(*fixture).adjustResolution = func(resolution *ledger.IDResolution) {
-						if resolution.Key.ID == newTransfer(1, 5, 0).ID {
+						if resolution.Key.ID == newTransfer(1, 5, 0).ID && isAdmitted.Load() {
 							resolution.Missing, resolution.FirstKnownPosition, resolution.FirstKnownSlot = missing, 1, 1000
 						}
 					}
 				}
-				config.Store, config.AcceptsUnverifiableIDs = blockingOutcomeStore{config.Store, blockOnce}, isUnknown
+				config.Store = blockingOutcomeStore{config.Store, blockOnce}
 			})
 			transfer := protocoltest.NewTransfer(1, 0, 0, 5, f.getExpiryMs(10))
-			results := f.submitOperations(transfer)
+			submit := f.submitOperations
+			if isUnknown { // A node gives up only on another member's attempt.
+				transfer.Member, submit = 2, f.submitSigned
+			}
+			results := submit(transfer)
 			requireResults(t, results, outbox.StatusPending)
+			isAdmitted.Store(true)
 			diff := f.buildDiff(11)
 			if !isUnknown { // A node stores the expiries of a removed member itself.
 				diff.Configuration = new(*diff.Configuration)
@@ -186,7 +192,7 @@ func TestBlockedWriteOfAnOutcomeHoldsNoRequest(t *testing.T) {
 				repeat := transfer
 				repeat.ExpiresAtMs = f.getExpiryMs(5000)
 				waiting := outbox.SubmitOptions{WaitTimeout: time.Millisecond}
-				responses <- append(f.Submit(t.Context(), []protocol.Operation{protocoltest.NewTransfer(2, 0, 0, 5, 0)}, waiting), f.submitOperations(repeat)...)
+				responses <- append(f.Submit(t.Context(), []protocol.Operation{protocoltest.NewTransfer(2, 0, 0, 5, 0)}, waiting), submit(repeat)...)
 			}()
 			requireResults(t, receiveValue(t, responses), map[bool][]any{
 				false: {outbox.ErrUnauthorized, outbox.StatusPending}, true: {outbox.StatusPending, missing},

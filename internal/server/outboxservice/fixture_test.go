@@ -127,10 +127,6 @@ func (f *fixture) startService() {
 			confirmations <- envelope.Message
 			return
 		}
-		if query, isQuery := envelope.Message.(*paymentMessage); isQuery { // No creditor has the IDs.
-			f.paymentQueries.deliverReport(envelope.Recipients[0], paymentMessage{sequence: query.sequence})
-			return
-		}
 		for _, batch := range envelope.Message.(*submission.BatchMessage).Batches {
 			select {
 			case sent <- batch:
@@ -192,7 +188,9 @@ func (f *fixture) buildDiff(slotCount protocol.Slot, batches ...*protocol.Batch)
 			outcome := protocol.OutcomeApplied
 			if _, isFound, _ := f.FindEntry(batch.Operations[index].GetKey()); isFound {
 				outcome = protocol.OutcomeDuplicate
-			} else if summary.Checkpoint.LedgerSize++; batch.Operations[index].Amount == 0 {
+			} else if summary.Checkpoint.LedgerSize++; f.isLate(&batch.Operations[index], batch) {
+				outcome = protocol.OutcomeExpiredEntry
+			} else if batch.Operations[index].Amount == 0 {
 				outcome = protocol.OutcomeZeroAmount
 			}
 			diff.Outcomes = append(diff.Outcomes, outcome)

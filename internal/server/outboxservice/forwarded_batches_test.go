@@ -20,8 +20,9 @@ func (f *fixture) signWithoutAuthority(operations ...protocol.Operation) *protoc
 
 func TestBatchWithoutAuthorityIsNotQueued(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newRotatedFixture(t)
+		f := newFixture(t)
 		transfer := newTransfer(1, 5, f.getExpiryMs(1))
+		time.Sleep(time.Second)
 		require.True(t, f.machine.IsForwarded(f.signBatch(transfer)))
 		require.False(t, f.machine.IsForwarded(f.signWithoutAuthority(transfer)))
 	})
@@ -38,7 +39,7 @@ func TestBatchWithoutAuthorityLeavesAPendingAttemptAlone(t *testing.T) {
 		receiveValue(t, f.sent)
 		requireError(t, outbox.ErrUnauthorized, f.SubmitBatch(t.Context(), f.signWithoutAuthority(newTransfer(1, 5, f.getExpiryMs(100))), outbox.SubmitOptions{})[0].Err)
 		f.commitBatches(5)
-		f.commitBatches(1, f.receiveMarker())
+		f.commitBatches(1, f.receiveExpiry())
 		requireResults(t, receiveValue(t, results), outbox.StatusExpired)
 	})
 }
@@ -46,7 +47,8 @@ func TestBatchWithoutAuthorityLeavesAPendingAttemptAlone(t *testing.T) {
 func TestReplayingPeerNeitherFillsACommitNorDisplacesAnotherPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const operationCount = 100
-		f := newRotatedFixture(t)
+		f := newFixture(t)
+		time.Sleep(time.Second)
 		signExpired := func(firstNumber, count int) *protocol.Batch {
 			transfers := make([]protocol.Operation, count)
 			for index := range transfers {

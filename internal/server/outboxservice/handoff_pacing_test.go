@@ -1,6 +1,7 @@
 package outboxservice
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,10 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// The recipient takes only 256 attempts of a retired key at once, and the sender backs off for every attempt that it has sent.
-func TestFirstHandoffOfEachAttemptIsAdoptedAfterAChangeOfThePaymentKey(t *testing.T) {
+// The sender backs off for every attempt that it has sent.
+func TestFirstHandoffOfEachAttemptIsAdopted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const attemptCount, maxRoundCount = 600, 5
 		secondary := newFixture(t)
@@ -22,7 +24,9 @@ func TestFirstHandoffOfEachAttemptIsAdoptedAfterAChangeOfThePaymentKey(t *testin
 		for _, result := range secondary.submitOperations(transfers...) {
 			require.NoError(t, result.Err)
 		}
-		primary, handedOff := newRotatedFixture(t), map[protocol.OperationID]bool{}
+		primary, handedOff := newFixture(t), map[protocol.OperationID]bool{}
+		time.Sleep(rotationSlot * primary.config.Network.GetSlotDuration())
+		primary.commitBatches(rotationSlot)
 		for range maxRoundCount {
 			batches, err := secondary.TakeHandoffBatches(true)
 			require.NoError(t, err)
@@ -33,11 +37,40 @@ func TestFirstHandoffOfEachAttemptIsAdoptedAfterAChangeOfThePaymentKey(t *testin
 				}
 				primary.commitBatches(1)
 				for deadline := time.Now().Add(testTimeout); primary.CountPending() > 0; requireBeforeDeadline(t, deadline) {
-					primary.commitBatches(1, primary.receiveMarker())
+					primary.commitBatches(1, primary.receiveExpiry())
 				}
 			}
 			time.Sleep(time.Second)
 		}
 		require.Len(t, handedOff, attemptCount)
+	})
+}
+
+func TestReplacedNodeNamesTheRepeatAtAnotherNode(t *testing.T) {
+	f := newFixture(t)
+	stranded := newTransfer(1, 5, 0)
+	requireResults(t, f.submitOperations(stranded), outbox.StatusPending)
+	_, err := f.TakeHandoffBatches(true)
+	require.NoError(t, err)
+	requireResults(t, append(f.lookUpOperation(stranded), f.submitOperations(stranded, newTransfer(2, 5, 0))...),
+		outbox.ErrNodeRemoved, outbox.ErrNodeRemoved, outbox.ErrNodeRemoved)
+	f.commitBatches(1) // Only a listed node gets commits.
+	requireResults(t, f.lookUpOperation(stranded), outbox.StatusPending)
+}
+
+func TestIsolatedNodeOfSeveralNamesTheRepeatAtAnotherNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		diff := f.buildDiff(1)
+		diff.Configuration = new(*diff.Configuration)
+		secondary := diff.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2})
+		diff.Configuration.Members = append(slices.Clone(diff.Configuration.Members), secondary)
+		stranded := newTransfer(1, 5, 0)
+		requireResults(t, f.submitOperations(stranded), outbox.StatusPending)
+		requireError(t, nil, f.stopService())
+		f.storeDiff(diff)
+		time.Sleep(8 * 24 * time.Hour)
+		f.startService()
+		requireResults(t, f.lookUpOperation(stranded), outbox.ErrNodeIsolated)
 	})
 }

@@ -232,7 +232,7 @@ func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
 				}
 				r.catchUpNodes()
 				r.catchUpNodes() // Only a ready node recovers its missing history.
-				for range 3 * outbox.ForwardIntervalMs / clusterBlockMs {
+				for range 15_000 / clusterBlockMs {
 					r.commitRandomBlock(1)
 				}
 				for _, node := range r.nodes {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,17 +37,19 @@ func TestAttemptGetsNoMarkerDuringAHistoryGap(t *testing.T) {
 		results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(1)))
 		f.hasGap.Store(true)
 		f.commitBatches(2)
-		f.requireNoMarker()
+		f.requireNoExpiry()
 		f.hasGap.Store(false)
 		f.commitBatches(1)
-		f.commitBatches(1, f.receiveMarker())
+		f.commitBatches(1, f.receiveExpiry())
 		requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 	})
 }
 
-func TestReplacedKeyCannotAttachAnUnexpiredAttempt(t *testing.T) {
+func TestForwardedBatchCannotAttachAnUnexpiredAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newRotatedFixture(t)
+		f := newFixture(t)
+		time.Sleep(time.Second)
+		f.commitBatches(2)
 		actual := f.countAdopted(f.signBatch(newTransfer(1, 5, f.getExpiryMs(1)), newTransfer(2, 5, f.getExpiryMs(100))))
 		if actual != 1 {
 			t.Fatalf("the node adopted %d attempts, expected 1", actual)
@@ -67,7 +70,7 @@ func TestPrunedMarkerStillRefusesAPlainRepeat(t *testing.T) {
 func (f *fixture) expireFirstTransfer() {
 	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
 	f.commitBatches(11)
-	f.commitBatches(1, f.receiveMarker())
+	f.commitBatches(1, f.receiveExpiry())
 	requireResults(f.t, f.waitForResults(results), outbox.StatusExpired)
 }
 

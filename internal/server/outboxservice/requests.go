@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
-	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -18,7 +16,6 @@ import (
 // fsync with one result for each. An ExpiresAtMs of 0 selects the default. The outcomes are those of
 // the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
-	s.refusePaidIDs(ctx, operations, &options)
 	results, synced := s.admitOperations(operations, options, true)
 	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
 }
@@ -61,20 +58,11 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, options outbox.SubmitOptions) []outbox.Result {
 	var results []outbox.Result
 	var synced outbox.Signal
-	var refusals map[int]error
-	if submission.HasAuthority(s.config.Store.GetHead().Configuration, batch) {
-		refusals = s.refusePaidIDs(ctx, batch.Operations, &options)
-	}
 	s.runStep(func() {
 		results = s.machine.AdmitBatch(batch, options.Refusal, options.Authorize)
 		synced = s.machine.RequestSync(results, options.WaitTimeout)
 	})
 	endAdmission(options)
-	for index, refusal := range refusals {
-		if errors.Is(results[index].Err, outbox.ErrBatchRefused) {
-			results[index].Err = refusal
-		}
-	}
 	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
 }
 
@@ -170,14 +158,6 @@ func (s *Service) ReadExpiries(afterSequence uint64, limit int) ([]outbox.Expiry
 		return nil, s.err
 	}
 	return s.expiries.readOwn(afterSequence, limit)
-}
-
-// GetLastExpirySequence returns the sequence after which ReadExpiries returns only future expiries. It also
-// follows the earlier expiries of the member's other nodes.
-func (s *Service) GetLastExpirySequence() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return max(s.expiries.lastSequence.Load(), memberevent.GetSlotSequence(s.machine.GetAppliedSlot()))
 }
 
 // WaitUntilTerminal updates results, which Submit or SubmitBatch returned, until each is terminal

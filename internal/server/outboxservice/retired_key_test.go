@@ -44,59 +44,6 @@ func (f *fixture) countAdopted(batch *protocol.Batch) (count int) {
 	return count
 }
 
-func TestForwardedBatchOfAReplacedKeyGetsItsMarker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newRotatedFixture(t)
-		transfer := newTransfer(1, 5, f.getExpiryMs(rotationSlot-1))
-		actual := f.countAdopted(f.signBatch(transfer))
-		if actual != 1 {
-			t.Fatalf("the node adopted %d attempts, expected 1", actual)
-		}
-		f.commitBatches(1)
-		f.commitBatches(1, f.receiveMarker())
-		requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusExpired)
-	})
-}
-
-func TestReplacedKeyGetsABoundedNumberOfMarkersForABoundedTime(t *testing.T) {
-	for name, test := range map[string]struct {
-		keyPurpose        string
-		expirySlot, delay protocol.Slot
-		expected          int
-	}{
-		"expired":             {"payment", 1, 1, 256},
-		"not expired":         {"payment", 100, 1, 0},
-		"unregistered key":    {"other", 1, 1, 0},
-		"long after rotation": {"payment", 1, 1 << 20, 0},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newRotatedFixture(t)
-			f.commitBatches(test.delay)
-			var transfers []protocol.Operation
-			for number := range uint64(300) {
-				transfers = append(transfers, newTransfer(number+1, 5, f.getExpiryMs(test.expirySlot)))
-			}
-			batch, err := protocol.SignBatch(f.config.Network.GenesisHash, protocoltest.GetSigner(0, test.keyPurpose), protocol.Reference{}, transfers)
-			requireError(t, nil, err)
-			actual := f.countAdopted(batch)
-			if actual != test.expected {
-				t.Errorf("%s: the node adopted %d attempts, expected %d", name, actual, test.expected)
-			}
-		})
-	}
-}
-
-func TestUnexpiredAttemptsOfAReplacedKeyDoNotCountTowardItsMarkerLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pending := newTransfers(2, 256, 0)
-		for index := range pending {
-			pending[index].ExpiresAtMs = time.Now().Add(time.Minute).UnixMilli()
-		}
-		f := newRotatedFixture(t, pending...)
-		require.Equal(t, 1, f.countAdopted(f.signBatch(newTransfer(1, 5, f.getExpiryMs(1)))))
-	})
-}
-
 // commitPaymentKey starts an epoch in which key is the payment key of member 0, rotationSlot slots after the head.
 func (f *fixture) commitPaymentKey(key protocol.PublicKey) {
 	diff := f.buildDiff(rotationSlot)
@@ -109,21 +56,41 @@ func (f *fixture) commitPaymentKey(key protocol.PublicKey) {
 	time.Sleep(rotationSlot * f.config.Network.GetSlotDuration())
 }
 
-func TestAttemptExpiresWhileTheNodeLacksThePaymentKey(t *testing.T) {
-	for name, key := range map[string]protocol.PublicKey{"revoked": {}, "replaced": protocoltest.GetSigner(0, "rotated payment").GetPublicKey()} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := newFixture(t)
-				transfer, unexpired := newTransfer(1, 5, f.getExpiryMs(rotationSlot+1)), newTransfer(2, 5, f.getExpiryMs(9999))
-				requireResults(t, f.submitOperations(transfer, unexpired), outbox.StatusPending, outbox.StatusPending)
-				f.commitPaymentKey(key)
-				f.commitBatches(2)
-				f.restartAfterPowerLoss() // The router gets the marker together with both transfers.
-				batch := receiveValue(t, f.sent)
-				require.True(t, submission.HasAuthority(f.GetHead().Configuration, batch))
-				f.commitBatches(1, batch)
-				requireResults(t, slices.Concat(f.lookUpOperation(transfer), f.lookUpOperation(unexpired)), outbox.StatusExpired, outbox.StatusPending)
-			})
-		})
-	}
+func TestReplacedKeyConsumesNoID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newRotatedFixture(t)
+		invented := newTransfer(1, 7, f.getExpiryMs(rotationSlot-1))
+		require.Zero(t, f.countAdopted(f.signBatch(invented)))
+		requireResults(t, append(f.submitSigned(invented), f.submitOperations(newTransfer(1, 5, 0))...), outbox.ErrOutdatedSignature, outbox.StatusPending)
+	})
+}
+
+func TestAttemptOfAReplacedKeyExpiresOnceTheNodeHasTheNewKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, signer := newFixture(t), protocoltest.GetSigner(0, "rotated payment")
+		own, signed := newTransfer(1, 5, f.getExpiryMs(rotationSlot+1)), newTransfer(2, 5, f.getExpiryMs(rotationSlot+1))
+		requireResults(t, append(f.submitOperations(own), f.submitSigned(signed)...), outbox.StatusPending, outbox.StatusPending)
+		f.commitPaymentKey(signer.GetPublicKey())
+		f.commitBatches(2)
+		f.requireNoExpiry()
+		requireResults(t, append(f.lookUpOperation(own), f.lookUpOperation(signed)...), outbox.StatusPending, outbox.StatusPending)
+
+		f.config.PaymentSigner = signer
+		f.restartAfterPowerLoss()
+		batch := f.receiveExpiry()
+		require.True(t, submission.HasAuthority(f.GetHead().Configuration, batch))
+		f.commitBatches(1, batch)
+		requireResults(t, append(f.lookUpOperation(own), f.lookUpOperation(signed)...), outbox.StatusExpired, outbox.StatusExpired)
+	})
+}
+
+func TestBatchUnderTheNewKeyReplacesAPendingOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transfer := newTransfer(1, 5, time.Now().Add(time.Minute).UnixMilli())
+		f := newRotatedFixture(t, transfer)
+		signedAgain := f.signAtHead(f.config.PaymentSigner, transfer)
+		requireResults(t, f.SubmitBatch(t.Context(), signedAgain, outbox.SubmitOptions{}), outbox.StatusPending)
+		f.restartAfterPowerLoss()
+		require.Equal(t, signedAgain.Digest, receiveValue(t, f.sent).Digest)
+	})
 }

@@ -88,7 +88,6 @@ type Service struct {
 	logWrites     writemonitor.Monitor
 	delivery      deliveryMonitor
 
-	paymentQueries *paymentQueries
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
 	receivedMessages chan []receivedMessage // Like routerItems.
@@ -136,7 +135,7 @@ func Open(config Config) (*Service, error) {
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
 	}
-	s.monitor, s.paymentQueries, s.receivedMessages = newPaymentMonitor(&s.config), newPaymentQueries(), make(chan []receivedMessage, 1)
+	s.monitor, s.receivedMessages = newPaymentMonitor(&s.config), make(chan []receivedMessage, 1)
 	var err error
 	if s.lostOffersTimeMs, err = readLostOffersTime(&config); err != nil {
 		return nil, err

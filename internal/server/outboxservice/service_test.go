@@ -116,7 +116,7 @@ func TestExpiryIsProvenByCheckpointAndDurable(t *testing.T) {
 	f.commitBatches(10)
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
 	f.commitBatches(1)
-	f.commitBatches(1, f.receiveMarker())
+	f.commitBatches(1, f.receiveExpiry())
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 	f.restartAfterPowerLoss()
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0), newTransfer(1, 5, f.getExpiryMs(10)), newTransfer(1, 6, 0), newTransfer(1, 5, f.getExpiryMs(20))),
@@ -150,7 +150,7 @@ func TestSubmitBatchChecks(t *testing.T) {
 		requireResults(t, f.SubmitBatch(t.Context(), batch, outbox.SubmitOptions{}), expected)
 	}
 	first := f.submitSigned(newForeign(1, 5, 10), newForeign(2, 5, 4), newForeign(3, 5, 1_000_000), newForeign(1, 5, 10))
-	requireResults(t, first, outbox.StatusPending, outbox.ErrInvalidExpiry, outbox.ErrInvalidExpiry, outbox.StatusPending)
+	requireResults(t, first, outbox.StatusPending, outbox.StatusPending, outbox.ErrInvalidExpiry, outbox.StatusPending)
 	// Sending either batch could apply the operation that gets a conflict.
 	requireResults(t, f.submitSigned(newForeign(1, 6, 10), newForeign(4, 5, 10)), outbox.ErrConflict, outbox.ErrBatchRefused)
 	requireResults(t, f.submitSigned(newForeign(4, 6, 10), newForeign(4, 5, 10)), outbox.ErrBatchRefused, outbox.ErrConflict)

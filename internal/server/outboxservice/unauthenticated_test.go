@@ -24,7 +24,7 @@ func TestUnauthenticatedOutboxKeepsOnlyExpiriesThatTheLedgerConfirms(t *testing.
 	results := f.submitOperations(expired)
 	f.commitBatches(1, f.signBatch(paid, paidAndMarked))
 	f.commitBatches(11)
-	f.commitBatches(1, f.receiveMarker(), f.signMarker(paidAndMarked), f.signMarker(extended))
+	f.commitBatches(1, f.receiveExpiry(), f.signMarker(paidAndMarked), f.signMarker(extended))
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 	pending := newTransfer(6, 5, f.getExpiryMs(100))
 	requireResults(t, f.submitOperations(pending), outbox.StatusPending)

@@ -134,7 +134,7 @@ func (s *Store) ApplyLedgerRevocation(token *Token, ledger Ledger) error {
 	case gapEnd == nil:
 		token.nextNameIndex.Store(nextNameIndex)
 		token.checkedLedgerSize.Store(ledgerSize)
-	case token.wasCreatedBefore(gapEnd) && (!s.config.AcceptsUnverifiableIDs || s.IsShared()):
+	case token.wasCreatedBefore(gapEnd):
 		return ErrRevocationUnknown
 	}
 	return nil

@@ -52,8 +52,6 @@ type Config struct {
 	FindRegistrationTime func() time.Time
 	// ComputeProof returns a value for a node's identity key that only a holder of the member's memo key can compute.
 	ComputeProof func(identityKey protocol.PublicKey) (protocol.Hash, error)
-	// AcceptsUnverifiableIDs makes a member's only node assume that history which it lacks has no revocation.
-	AcceptsUnverifiableIDs bool
 }
 
 // Store is safe for concurrent use. It holds no open file.

@@ -151,7 +151,8 @@ func selectSigningKey(configuration *protocol.Configuration, operation *protocol
 	if int(operation.Member) < len(configuration.Members) {
 		keys := &configuration.Members[operation.Member].Keys
 		for _, key := range []protocol.PublicKey{keys.Payment, keys.Administration, keys.Identity} {
-			if ledger.HasAuthority(configuration, operation.Member, key, operation.Kind) {
+			if ledger.HasAuthority(configuration, operation.Member, key, operation.Kind) ||
+				ledger.HasLateAuthority(configuration, operation.Member, key, operation.Kind) {
 				return key
 			}
 		}

@@ -50,11 +50,10 @@ func newEventsCommand() *cobra.Command {
 	return command
 }
 
-// followEvents is StreamEvents, but once it has connected it outlasts any outage, and omits the expiries that a restored node repeats.
+// followEvents is StreamEvents, but once it has connected it outlasts any outage.
 // It ends without an error when the command is interrupted.
 func followEvents(command *cobra.Command, apiClient *client.Client, query client.EventQuery) iter.Seq2[client.Event, error] {
 	return func(yield func(client.Event, error) bool) {
-		var expiries expiryFilter
 		for ctx, hasConnected := command.Context(), false; ctx.Err() == nil; {
 			for event, err := range apiClient.StreamEvents(ctx, query) {
 				if err != nil && event.Cursor != "" {
@@ -63,7 +62,6 @@ func followEvents(command *cobra.Command, apiClient *client.Client, query client
 				switch {
 				case ctx.Err() != nil:
 					return
-				case err == nil && expiries.recordEvent(&event):
 				case !hasConnected && errors.Is(err, client.ErrStreamInterrupted) && client.HasCode(err, client.CodeHistoryPruned):
 					hasConnected = true
 					command.PrintErrf("Waiting for the node's backfill: %v\n", err)

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
@@ -51,7 +50,7 @@ func (f *submissionFlags) checkID(command *cobra.Command) error {
 		return nil
 	}
 	return fmt.Errorf("nothing was sent: --id is required when standard input is not a terminal, so that a rerun cannot pay twice; "+
-		"give each payment its own UUID and keep it for every repeat, such as --id %s", uuid.Must(uuid.NewV7()))
+		"give each payment its own UUID and keep it for every repeat, such as --id %s", client.NewID())
 }
 
 func addWaitFlags(command *cobra.Command) *submissionFlags {
@@ -63,7 +62,7 @@ func addWaitFlags(command *cobra.Command) *submissionFlags {
 
 // selectID prints a random ID before anything is sent, so that an interrupted command can be repeated.
 func (f *submissionFlags) selectID(command *cobra.Command) string {
-	id := cmp.Or(f.id, uuid.NewString())
+	id := cmp.Or(f.id, client.NewID())
 	if f.id == "" {
 		command.PrintErrf("Using --id %s\n", id)
 	}

@@ -13,11 +13,20 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// receiveMarker returns the next sent expiry markers that can still execute. It omits their attempts, which
-// a router that has not seen the last commit can put in the same batch.
-func (f *fixture) receiveMarker() *protocol.Batch {
+// isLate reports whether batch was signed after the expiry of operation.
+func (f *fixture) isLate(operation *protocol.Operation, batch *protocol.Batch) bool {
+	return operation.ExpiresAtMs >= f.getExpiryMs(0) && operation.ExpiresAtMs < f.getExpiryMs(batch.Reference.Slot)
+}
+
+// receiveExpiry returns the next sent batch of expired operations, or the next markers that can still execute. It omits the
+// attempts of those markers, which a router that has not seen the last commit can put in the same batch.
+func (f *fixture) receiveExpiry() *protocol.Batch {
 	for deadline := time.Now().Add(testTimeout); ; requireBeforeDeadline(f.t, deadline) {
-		markers := slices.DeleteFunc(slices.Clone(receiveValue(f.t, f.sent).Operations), func(operation protocol.Operation) bool {
+		batch := receiveValue(f.t, f.sent)
+		if f.isLate(&batch.Operations[0], batch) {
+			return batch
+		}
+		markers := slices.DeleteFunc(slices.Clone(batch.Operations), func(operation protocol.Operation) bool {
 			return operation.Kind != protocol.KindExpiryMarker || operation.ExpiresAtMs < f.getExpiryMs(f.GetHead().Checkpoint.Slot)
 		})
 		if len(markers) > 0 {
@@ -30,12 +39,12 @@ func (f *fixture) signMarker(expired protocol.Operation) *protocol.Batch {
 	return f.signBatch(protocol.Operation{Kind: protocol.KindExpiryMarker, Member: expired.Member, ID: expired.GetKey().ToggleExpiryMarker().ID})
 }
 
-// requireNoMarker reads what the router sends for 10 slots.
-func (f *fixture) requireNoMarker() {
+// requireNoExpiry reads what the router sends for 10 slots.
+func (f *fixture) requireNoExpiry() {
 	f.t.Helper()
 	for time.Sleep(10 * f.config.Network.GetSlotDuration()); len(f.sent) > 0; {
-		if slices.ContainsFunc((<-f.sent).Operations, func(operation protocol.Operation) bool { return operation.Kind == protocol.KindExpiryMarker }) {
-			f.t.Fatal("expected no marker")
+		if batch := <-f.sent; f.isLate(&batch.Operations[0], batch) {
+			f.t.Fatal("expected no expired operation")
 		}
 	}
 }
@@ -45,7 +54,7 @@ func TestExpiredIDGetsNoDefaultExpiryAfterLostDisk(t *testing.T) {
 	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
 	f.commitBatches(11)
 	requireResults(t, f.submitOperations(newTransfer(1, 5, 0)), outbox.StatusPending)
-	f.commitBatches(1, f.receiveMarker())
+	f.commitBatches(1, f.receiveExpiry())
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 
 	requireError(t, nil, f.stopService())
@@ -55,32 +64,32 @@ func TestExpiredIDGetsNoDefaultExpiryAfterLostDisk(t *testing.T) {
 		outbox.StatusExpired, outbox.StatusExpired, outbox.StatusPending, outbox.StatusExpired)
 }
 
-func TestMarkerIsRepeatedAfterRestartAndAfterItsOwnExpiry(t *testing.T) {
+func TestExpiryIsRequestedAgainAfterARestartAndAfterATimeout(t *testing.T) {
 	f := newFixture(t)
 	f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
 	f.commitBatches(11)
-	f.receiveMarker()
+	f.receiveExpiry()
 	f.restartAfterPowerLoss()
 	f.commitBatches(1)
-	f.receiveMarker()
+	f.receiveExpiry()
 	results := f.submitOperations(newTransfer(1, 5, 0))
 	requireResults(t, results, outbox.StatusPending)
 	f.commitBatches(f.config.Network.Timing.CountSlots(f.GetHead().Configuration.Parameters.DefaultLifetimeMs) + 1)
-	f.storeDiff(f.buildDiff(1, f.receiveMarker())) // The service misses this commit.
+	f.storeDiff(f.buildDiff(1, f.receiveExpiry())) // The service misses this commit.
 	f.commitBatches(1)
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 }
 
-func TestMarkerWaitsForRecentCheckpoint(t *testing.T) {
+func TestExpiryWaitsForRecentCheckpoint(t *testing.T) {
 	f := newFixture(t, func(config *Config) {
 		config.Network.StartTime = config.Network.StartTime.Add(-time.Hour)
 		config.Network = protocol.NewNetwork(config.Network.Genesis)
 	})
 	results := f.submitOperations(newTransfer(1, 5, f.getExpiryMs(10)))
 	f.commitBatches(11)
-	f.requireNoMarker()
+	f.requireNoExpiry()
 	f.commitBatches(f.config.Network.GetSlotAt(time.Now()) - 11)
-	f.commitBatches(1, f.receiveMarker())
+	f.commitBatches(1, f.receiveExpiry())
 	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
 }
 
@@ -88,6 +97,7 @@ func TestMarkerWaitsForRecentCheckpoint(t *testing.T) {
 func TestExpiryAtANodeWithoutPaymentKeyCancelsAnAttemptThatWasSignedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
+		c.setDuplicateWindow(time.Hour)
 		own, other := c.nodes[0], c.nodes[1]
 		own.config.PaymentSigner = nil
 		own.config.IdentitySigner = protocol.CombineSigners(protocoltest.GetSigner(0, "retired identity"), own.config.IdentitySigner)

@@ -8,15 +8,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// collectMarkerIDs adds the expiry markers that the router sends within duration to ids.
-func (f *fixture) collectMarkerIDs(ids map[protocol.OperationID]bool, duration time.Duration) {
+// collectExpiredIDs adds the expiry markers that the router sends within duration to ids.
+func (f *fixture) collectExpiredIDs(ids map[protocol.OperationID]bool, duration time.Duration) {
 	for timeout := time.After(duration); ; {
 		select {
 		case <-timeout:
 			return
 		case batch := <-f.sent:
 			for _, operation := range batch.Operations {
-				if operation.Kind == protocol.KindExpiryMarker {
+				if f.isLate(&operation, batch) {
 					ids[operation.ID] = true
 				}
 			}
@@ -24,7 +24,7 @@ func (f *fixture) collectMarkerIDs(ids map[protocol.OperationID]bool, duration t
 	}
 }
 
-func TestMarkersOfALongStallAreSpreadOverTime(t *testing.T) {
+func TestExpiriesOfALongStallAreSpreadOverTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stallSeconds, slotsPerSecond, speed = 20, 50, 4
 		f := newFixture(t)
@@ -34,12 +34,12 @@ func TestMarkersOfALongStallAreSpreadOverTime(t *testing.T) {
 		}
 		f.submitOperations(transfers...)
 		ids := map[protocol.OperationID]bool{}
-		f.collectMarkerIDs(ids, (stallSeconds+1)*time.Second)
+		f.collectExpiredIDs(ids, (stallSeconds+1)*time.Second)
 		f.commitBatches((stallSeconds + 1) * slotsPerSecond)
 		for second := 1; second <= stallSeconds/speed; second++ {
-			f.collectMarkerIDs(ids, time.Second)
+			f.collectExpiredIDs(ids, time.Second)
 			if expected := second * speed * slotsPerSecond; len(ids) != expected {
-				t.Fatalf("after %d s: expected %d markers, actual %d", second, expected, len(ids))
+				t.Fatalf("after %d s: expected %d expiries, actual %d", second, expected, len(ids))
 			}
 			f.commitBatches(slotsPerSecond)
 		}

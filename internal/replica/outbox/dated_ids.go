@@ -1,0 +1,65 @@
+package outbox
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// isDatedAfterGap reports whether execution would have refused the ID of entries throughout the history that the node lacks.
+// See journal/dated-ids.md.
+func (m *Machine) isDatedAfterGap(entries *idEntries) bool {
+	return m.final.Configuration.IsVersion4() && entries.FirstKnownPosition > 0 && ledger.IsDatedAhead(entries.Key.ID, m.getMinIDTimeMs(entries)-1)
+}
+
+func (m *Machine) getMinIDTimeMs(entries *idEntries) int64 {
+	return m.config.Network.GetSlotTimeMs(entries.FirstKnownSlot) + m.config.Network.Timing.MaxLifetimeMs
+}
+
+// checkForeignID returns the reason to refuse a new operation of another member whose ID may be in history that the node lacks.
+func (m *Machine) checkForeignID(operation *protocol.Operation, entries *idEntries) error {
+	_, isDated := protocol.GetIDTimeMs(operation.ID)
+	switch {
+	case operation.Member == m.config.Self || entries.FirstKnownPosition == 0 || m.isDatedAfterGap(entries):
+		return nil
+	case !needsMarker(operation.Kind) || !m.canExecuteTwice(operation, entries):
+		return nil
+	case isDated && !m.final.Configuration.IsVersion4():
+		return fmt.Errorf("%w: this node lacks the member's older IDs, and relies on an ID's time only from protocol version 4 on", ErrUndetermined)
+	}
+	return &UnverifiableIDError{MinTime: time.UnixMilli(m.getMinIDTimeMs(entries)).UTC(), Missing: entries.Missing}
+}
+
+// UnverifiableIDError refuses an ID that may have been used in history which the node lacks.
+type UnverifiableIDError struct {
+	MinTime time.Time // Of a dated ID that the node admits.
+	Missing error     // It wraps ledger.ErrPruned.
+}
+
+func (e *UnverifiableIDError) Error() string {
+	return fmt.Sprintf("this node lacks the member's older IDs, so it admits only a UUID of version 7 with a time from %s on; "+
+		"send this ID to a node that keeps all history", e.MinTime.Format(time.RFC3339Nano))
+}
+
+func (e *UnverifiableIDError) Unwrap() error { return e.Missing }
+
+// checkIDTime refuses an ID that gets no position in a batch whose expiries are at most maxExpiryMs.
+func checkIDTime(configuration *protocol.Configuration, id protocol.OperationID, maxExpiryMs int64) error {
+	if !configuration.IsVersion4() || !ledger.IsDatedAhead(id, maxExpiryMs) {
+		return nil
+	}
+	timeMs, _ := protocol.GetIDTimeMs(id)
+	return fmt.Errorf("%w: %s is a UUID of version 7 with the time %s, expected at most %s", ErrIDAhead, id, formatTime(timeMs), formatTime(maxExpiryMs))
+}
+
+// checkOwnIDTime is checkIDTime for an operation that the node signs. Like checkAttemptExpiry, it gives a permanent error
+// only if no node with a later checkpoint can have accepted id.
+func (m *Machine) checkOwnIDTime(id protocol.OperationID, times ledgerTimes) error {
+	err := checkIDTime(m.final.Configuration, id, times.maxExpiryMs)
+	if err != nil && !ledger.IsDatedAhead(id, m.config.GetTime().UnixMilli()+m.config.Network.Timing.MaxLifetimeMs) {
+		return fmt.Errorf("%w: the time of id %s is beyond the maximum lifetime of this node's last checkpoint", ErrUndetermined, id)
+	}
+	return err
+}

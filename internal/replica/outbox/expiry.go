@@ -1,0 +1,139 @@
+package outbox
+
+import (
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// An attempt is expired once the ledger says so. The node therefore sends a passed attempt once more, and execution
+// gives it its entry. Protocol version 3 needs an expiry marker instead. See journal/expiry-as-outcome.md.
+
+// expiryRequestIntervalMs is the ledger time after which a passed attempt without an entry is checked and sent again.
+const expiryRequestIntervalMs = 30_000
+
+// lateWork is what one sweep sends for passed attempts.
+type lateWork struct {
+	batches    []*protocol.Batch
+	digests    map[protocol.Hash]bool // Of batches.
+	operations []*protocol.Operation  // The node signs these.
+}
+
+func (w *lateWork) addBatch(batch *protocol.Batch) {
+	if w.digests == nil {
+		w.digests = map[protocol.Hash]bool{}
+	}
+	if !w.digests[batch.Digest] {
+		w.batches, w.digests[batch.Digest] = append(w.batches, batch), true
+	}
+}
+
+func (m *Machine) getRequestDeadlineMs() int64 {
+	lateDeadlineMs := ledger.GetLateDeadlineMs(m.config.Network, protocol.Reference{Slot: m.final.Checkpoint.Slot})
+	return min(m.getFinalTimeMs()+expiryRequestIntervalMs, lateDeadlineMs)
+}
+
+// canResendLate reports whether passed has a client's batch that gets its entry as it is.
+func (m *Machine) canResendLate(passed *record) bool {
+	network, batch := m.config.Network, passed.batch
+	if batch == nil || !m.final.Configuration.IsVersion4() {
+		return false
+	}
+	if maxExpiryMs := network.GetSlotTimeMs(batch.Reference.Slot) + network.Timing.MaxLifetimeMs; passed.operation.ExpiresAtMs > maxExpiryMs ||
+		ledger.IsDatedAhead(passed.operation.ID, maxExpiryMs) {
+		return false
+	}
+	deadlineMs := ledger.GetLateDeadlineMs(m.config.Network, batch.Reference)
+	return m.getFinalTimeMs() < deadlineMs && submission.HasAuthorityAt(m.final.Configuration, batch, deadlineMs)
+}
+
+// canSignExpiry reports whether the node's own key can record the expiry of operation.
+func (m *Machine) canSignExpiry(operation *protocol.Operation) bool {
+	configuration, member := m.final.Configuration, operation.Member
+	if member != m.config.Self {
+		return false
+	}
+	key := m.getSigningKey()
+	if configuration.IsVersion4() {
+		return ledger.HasLateAuthority(configuration, member, key, operation.Kind)
+	}
+	return needsMarker(operation.Kind) && key == configuration.GetMemberKeys(member).Payment
+}
+
+// requestExpiry asks for the entry of passed, unless the last request can still succeed. It reports false if the node has no way to.
+// Requests are not logged: after a restart, the attempt causes another.
+func (m *Machine) requestExpiry(passed *record, work *lateWork) bool {
+	finalTimeMs, canResend := m.getFinalTimeMs(), m.canResendLate(passed)
+	if passed.requestDeadlineMs >= finalTimeMs || m.expiryPacer.isPostponed(passed) {
+		return true
+	}
+	passed.requestDeadlineMs = m.getRequestDeadlineMs()
+	switch {
+	case !m.canSignExpiry(passed.operation):
+		// A suspended member's batch waits for its last expiry.
+		if canResend && submission.HasAuthorityAt(m.final.Configuration, passed.batch, finalTimeMs) {
+			work.addBatch(passed.batch)
+		}
+		return canResend
+	case m.final.Configuration.IsVersion4():
+		work.operations = append(work.operations, passed.operation)
+	default:
+		passed.requestDeadlineMs = m.getLedgerTimes().defaultExpiryMs
+		m.effects.Items = append(m.effects.Items, Item{operation: passed.operation.BuildExpiryMarker(passed.requestDeadlineMs, true)})
+	}
+	return true
+}
+
+// sendLateWork cites the checkpoint at which the sweep found no entry of the operations. A later reference could outlast
+// the duplicate window of an entry in between, so the router must not sign them.
+func (m *Machine) sendLateWork(work *lateWork) error {
+	network, reference := m.config.Network, protocol.Reference{Slot: m.final.Checkpoint.Slot, Block: m.final.Checkpoint.Block}
+	for unsigned := work.operations; len(unsigned) > 0; {
+		operations := make([]protocol.Operation, submission.CountMaxBatchCapacity(network, slices.Values(unsigned)))
+		for index := range operations {
+			operations[index] = *unsigned[index]
+		}
+		signer := submission.SelectSigner(m.final.Configuration, m.config.Self, m.config.PaymentSigner, m.config.IdentitySigner)
+		batch, err := protocol.SignBatch(network.GenesisHash, signer, reference, operations)
+		if err != nil {
+			return err
+		}
+		work.addBatch(batch)
+		unsigned = unsigned[len(operations):]
+	}
+	for _, batch := range work.batches {
+		m.effects.Items = append(m.effects.Items, Item{batch: batch, lateDeadlineMs: m.getRequestDeadlineMs()})
+	}
+	return nil
+}
+
+// renewExpiryRequests follows a new epoch, which can change the keys, the member's state and the protocol version.
+func (m *Machine) renewExpiryRequests() {
+	for _, pending := range m.records {
+		pending.requestDeadlineMs = 0
+	}
+}
+
+// needsNewSignature reports whether only its client can get entries for batch, which may be nil and which the node cannot
+// resend. Before protocol version 4, the batch can still get markers from the debtor's node, or entries after the activation.
+func (m *Machine) needsNewSignature(batch *protocol.Batch) bool {
+	if batch == nil || (batch.Member == m.config.Self && m.config.PaymentSigner != nil) { // The node waits for its new key.
+		return false
+	}
+	return m.final.Configuration.IsVersion4() || m.getFinalTimeMs() >= ledger.GetLateDeadlineMs(m.config.Network, batch.Reference)
+}
+
+// replacesBatch reports whether batch, which may be nil, holds operation under the key that has replaced that of pending.
+func (m *Machine) replacesBatch(batch *protocol.Batch, operation *protocol.Operation, pending *record) bool {
+	return batch != nil && pending != nil && pending.batch != nil && pending.batch.Key != batch.Key && pending.operation.Hash == operation.Hash &&
+		!pending.isEnding && submission.HasAuthorityAt(m.final.Configuration, batch, m.getFinalTimeMs())
+}
+
+// handleMarker makes the next sweep check the attempt whose marker is final.
+func (m *Machine) handleMarker(marker *protocol.Operation) {
+	if pending := m.records[marker.GetKey().ToggleExpiryMarker()]; pending != nil {
+		pending.requestDeadlineMs, pending.isCanceled, pending.awaitsHistory, m.minExpiryMs = 0, true, false, 0
+	}
+}
