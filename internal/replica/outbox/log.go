@@ -54,6 +54,14 @@ func (i Item) appendTo(buffer []byte) []byte {
 	return codec.AppendList(i.batch.AppendTo(buffer), i.indexes, func(index int, buffer []byte) []byte { return codec.AppendUint(buffer, index) })
 }
 
+func readCutoffMs(reader *codec.Reader) int64 {
+	cutoffMs := int64(reader.ReadBounded("cutoff time", math.MaxInt64))
+	if cutoffMs == 0 {
+		reader.Fail("cutoff time is 0, expected a positive time")
+	}
+	return cutoffMs
+}
+
 func decodeLogRecord(payload []byte) ([]Item, error) {
 	return codec.Decode(payload, func(reader *codec.Reader) (items []Item) {
 		if version := reader.ReadUint("format version"); version != logFormatVersion {
@@ -63,7 +71,7 @@ func decodeLogRecord(payload []byte) ([]Item, error) {
 			if itemType := reader.ReadBounded("item type", itemTypeOperationAfterCutoff); itemType != itemTypeBatch {
 				var knownCutoffMs int64
 				if itemType == itemTypeOperationAfterCutoff {
-					knownCutoffMs = int64(reader.ReadBounded("cutoff time", math.MaxInt64))
+					knownCutoffMs = readCutoffMs(reader)
 				}
 				// Release 0.2.0 could log an attempt with oversized extensions, which it never sent.
 				if operation := protocol.ReadOversizedOperation(reader); operation.CheckExtensionsSize() == nil {

@@ -74,6 +74,9 @@ func TestCancelledAndExpiredTransfersReturnTheirAmountToTheDailyLimit(t *testing
 	sendRequest(node, "POST", "/v1/cancellations", encodeJSON(client.CancellationRequest{ID: cancelled.ID}))
 	require.Equal(t, "rejected DS02", finalizeTransfer(t, r.Ledger, node, cancelled.ID))
 	require.Equal(t, "50.00", getSpentToday(t, node))
+	r.AdvanceTime(10 * time.Minute)
+	require.Contains(t, finalizeTransfer(t, r.Ledger, node, expired.ID), "expired")
+	require.Equal(t, "0.00", getSpentToday(t, node))
 }
 
 func TestUnpaidRowOfAClientSignedBatchReturnsItsAmountToTheDailyLimit(t *testing.T) {

@@ -103,3 +103,14 @@ func TestTransferAdmittedBeforeACutoffNeverPays(t *testing.T) {
 		}
 	}
 }
+
+func TestSuspendedMemberCancelsItsTransfersAndRevokesItsTokens(t *testing.T) {
+	f, transfer := newCutoffFixture(t), newTransfer("1")
+	must(connectWithToken(t, f.node, submittingClerk).Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
+	f.DelayBatches(1)
+	f.enactChange(governance.Change{Suspend: []string{remitter}})
+	require.Equal(t, "rejected DS02", finalizeTransfer(t, f.Ledger, f.node, transfer.ID))
+	revokeWhileFinalizing(t, f.Ledger, f.node)
+	f.enactChange(governance.Change{Reinstate: []string{remitter}})
+	require.ErrorContains(t, getError(f.node.Client.SignCounterLeg(t.Context(), newOffer(""))), "choose a later time")
+}
