@@ -189,7 +189,7 @@ func TestExpiredRowIsSentAgainOnlyOnRequest(t *testing.T) {
 	for _, line := range []string{original, original + " --no-wait", stated} {
 		expectError(t, line, "1 of 1 payments were not paid")
 	}
-	expectError(t, corrected, "")
+	expectError(t, corrected, "add --retry-rejected")
 	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
 	expectOutput(t, corrected+" --retry-rejected", protocol.DeriveRetryID(uuid.MustParse(id)).String()+" final")
 	expectError(t, original+" --retry-rejected", "it was sent with another memo")
