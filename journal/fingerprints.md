@@ -23,7 +23,7 @@ Before the build, a model of admission and execution with lagging nodes, variant
 ## The ledger's index
 
 The design had a second on-disk index like that of the IDs, estimated at 2 µs per row and 45 MB. It would need its own overlay, commit record, snapshot chunks and replay in the audit.
-The [keyed state](keyed-state.md) has all of that, so the fingerprints are there. An hour at 8,000 rows per second would take 3 GB in it, so it also has a limit of 2 million, which is 250 s at that rate.
+The [keyed state](keyed-state.md) has all of that, so the fingerprints are there. An hour at 8,000 rows per second would take about 3 GB in it, so it also has a limit of 2 million, which is 250 s at that rate.
 An operation that was checked before the last evicted slot is rejected (`FF01`), never paid unchecked. That one comparison also replaces the design's bound on the expiry.
 
 Eviction is by age across all members. Evicting from the largest member, as for returned totals, fails here: with the index full of other members' old rows, a large file would evict its own first rows and so invalidate its last.
@@ -44,3 +44,22 @@ and payments from before version 4 need no second mechanism.
 - Pending rows are not searched. That would cover only one node's outbox, and execution rejects the second row anyway. The outbox's check of returns in transit is deleted for the same reason.
 
 A return's digest is its original's position, without a key. The position is public, and a node that lacks a memo key can still return money.
+
+Each of ten mutations, which removed one check or window, made a test fail.
+
+## Cost
+
+Three runs each on a shared AMD EPYC machine with 32 cores and a load average of 36 to 80, so the times are high and noisy.
+
+| Work | Without | With |
+|---|---|---|
+| A single JSON transfer, before and after the node's check existed (`BenchmarkSubmit/single_http2`) | 100 allocations, 212 to 233 µs of CPU | 99 to 101 allocations, 199 to 241 µs |
+| A request of 20,000 new rows until final (`BenchmarkFileRows`) | 0.62 to 0.69 s | 0.87 to 0.89 s |
+| Executing a row and evicting another, 100,000 retained (`BenchmarkFingerprints`) | 1.1 to 1.3 µs | 7.4 to 8.0 µs, 11 MiB |
+| The same, 2 million retained | | 12 to 16 µs, 215 MiB |
+| Searching 200,000 entries for a new row (`BenchmarkCheckTransfer`) | | CSV 13 µs, pacs.008 16 to 18 µs |
+| The same for a row that recurs | | 51 to 80 µs |
+
+The design's guesses of 0.7 µs at the node and 2 µs in execution were far too low. The first matches the HMAC alone. I did not profile the rest. A recurring row decodes a whole record of the history, and a random
+key copies a tree node in each chain block. Sorted runs per member and block would avoid that copy, but a row with an old checkpoint would then search thousands of them.
+If most traffic has fingerprints, this index limits execution to about 70,000 rows per second.
