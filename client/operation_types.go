@@ -105,7 +105,7 @@ const (
 	StatusFinal Status = "final"
 	// StatusRejected is at its position, forever, and moved no money.
 	StatusRejected Status = "rejected"
-	// StatusExpired has no position, and this attempt can never be applied.
+	// StatusExpired means that the ID is unpaid forever.
 	StatusExpired Status = "expired"
 )
 

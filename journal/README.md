@@ -46,6 +46,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Monotonic reads](monotonic-reads.md)
 - [One resolution of an ID](id-resolution.md)
 - [Expiry markers](expiry-markers.md)
+- [Expiry as an outcome](expiry-as-outcome.md)
+- [Dated IDs](dated-ids.md)
 - [Order of a request's rows](row-order.md)
 - [Admission control and the outbox](admission-control.md)
 - [Admission by queue delay](queue-delay-admission.md)

@@ -1,0 +1,73 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+func TestAnotherMembersNodeRecordsAnExpiryWhileTheDebtorIsDown(t *testing.T) {
+	s := newIDScenario(t)
+	s.StopNode(s.debtor)
+	transfer := newScenarioTransfer(1, 500)
+	transfer.ExpiresAtMs = s.GetTime().UnixMilli()
+	s.AdvanceTime(time.Minute)
+	s.CommitOperations()
+	require.Nil(t, s.submitBatch(s.archive, transfer).Error)
+	expired := s.finalizeUntilLookup("200 expired", transfer, s.archive)
+	require.Equal(t, []any{uint64(0), "AB03", protocol.DeriveRetryID(transfer.ID).String()}, []any{*expired.Position, expired.Reason, expired.RetryID})
+	s.requireResponse("200 expired", s.archive, getOperationPath(transfer)+"/receipt", nil)
+
+	s.commitOperation(newScenarioTransfer(2, 500))
+	for status, expectedCount := range map[client.Status]int{client.StatusExpired: 1, client.StatusRejected: 0, "": 2} {
+		require.Len(t, must(s.creditor.Client.ListTransfers(t.Context(), client.TransferQuery{Status: status})).Transfers, expectedCount, status)
+	}
+	require.Equal(t, []string{"credit 2"}, s.listEvents(s.creditor))
+	remittances{t: t, other: s.archive.Client}.assertAuditPasses()
+}
+
+func TestExpiredEntryInAGapHasOneEvent(t *testing.T) {
+	s := newIDScenario(t)
+	transfer := newScenarioTransfer(1, 500)
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	s.StopNode(s.debtor)
+	s.AdvanceTime(10 * time.Minute)
+	s.CommitOperations()
+	s.commitExpiry(transfer)
+	s.StartFromSnapshot(s.debtor)
+	s.requireLookup("410 consumed", transfer, s.debtor)
+	s.FillGaps(s.debtor)
+	s.requireLookup("200 expired", transfer, s.debtor)
+	require.Equal(t, []string{"expiry 1"}, s.listEvents(s.debtor))
+}
+
+func TestNodeWithoutOldHistoryPaysOnlyIDsDatedAfterIt(t *testing.T) {
+	s := newIDScenario(t)
+	newDatedTransfer := func(number uint64) protocol.Operation {
+		transfer := newScenarioTransfer(number, 500)
+		transfer.ID, transfer.Creditor = protocol.SetIDTime(transfer.ID, s.GetTime().UnixMilli()), archiveMember
+		return transfer
+	}
+	paid := []protocol.Operation{newScenarioTransfer(1, 500), newDatedTransfer(2)}
+	s.StopNode(s.debtor)
+	s.StopNode(s.creditor)
+	require.Len(t, s.CommitOperations(paid...), len(paid))
+	s.PassDuplicateWindow()
+	s.StartFromSnapshot(s.debtor)
+	s.StartFromSnapshot(s.creditor)
+	for _, transfer := range paid {
+		transfer.Creditor = 3
+		s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+		refusal := s.submitBatch(s.creditor, transfer).Error
+		require.Equal(t, []string{client.CodeHistoryPruned, "id"}, []string{refusal.Code, refusal.Field})
+	}
+	own, relayed := newDatedTransfer(3), newDatedTransfer(4)
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(own))
+	require.Nil(t, s.submitBatch(s.creditor, relayed).Error)
+	s.finalizeUntilLookup("200 final", own, s.debtor)
+	s.finalizeUntilLookup("200 final", relayed, s.creditor)
+}
