@@ -10,8 +10,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/google/uuid"
-
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
@@ -92,7 +90,7 @@ func newContext(t *testing.T) context.Context {
 }
 
 func newTransfer(creditor, memo string) client.TransferRequest {
-	return client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: creditor, CreditAccount: "usd", Amount: "1", Currency: "USD", Memo: memo}
+	return client.TransferRequest{ID: client.NewID(), DebitAccount: "usd", Creditor: creditor, CreditAccount: "usd", Amount: "1", Currency: "USD", Memo: memo}
 }
 
 // openEvents returns a function that reads the next event.

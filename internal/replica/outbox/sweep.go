@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -99,6 +100,8 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool, late *lateWor
 	isEnded, isPassed := entries.hasEnded(operation), m.isPassed(operation)
 	isUnknown := isPassed && !entries.CoversLifetime(m.config.Network, operation)
 	facts := m.collectFacts(operation, State{Operation: operation}, &entries, hasHistoryGap)
+	// Only an attempt that was admitted before protocol version 4 can have such an ID.
+	isDatedAhead := m.final.Configuration.IsVersion4() && ledger.IsDatedAhead(operation.ID, m.getLedgerTimes().maxExpiryMs)
 	mustWait := !facts.isCurrent || facts.hasHistoryGap
 	pending.isCanceled, pending.awaitsHistory = isEnded && state.Status == StatusExpired && !state.HasPosition(), false
 	switch {
@@ -117,8 +120,7 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool, late *lateWor
 	case !isPassed && !isEnded:
 	case mustWait:
 		pending.awaitsHistory = facts.hasHistoryGap
-	// Only an attempt from before protocol version 4 can have an ID that is dated ahead.
-	case facts.hasMarker, m.isRemoved(operation.Member), checkIDTime(m.final.Configuration, operation.ID, m.getLedgerTimes().maxExpiryMs) != nil:
+	case facts.hasMarker, m.isRemoved(operation.Member), isDatedAhead:
 		return writeExpiry, nil
 	case m.requestExpiry(pending, late):
 	case !needsMarker(operation.Kind):
