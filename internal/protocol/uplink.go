@@ -30,3 +30,9 @@ func (u Uplink) GetUploadTime(sizeBytes int) time.Duration {
 	}
 	return time.Duration(float64(sizeBytes) / float64(u.BytesPerSecond) * float64(time.Second))
 }
+
+// GetBroadcastTime returns how long a producer with this link takes to upload a block of sizeBytes, as shards for five regions.
+func (u Uplink) GetBroadcastTime(sizeBytes int) time.Duration {
+	const copyCount = 8
+	return u.GetUploadTime(copyCount * sizeBytes)
+}

@@ -15,6 +15,8 @@ const (
 	PauseThreshold = 5 * time.Second
 	// maxStepInterval keeps an idle Consensus from looking paused.
 	maxStepInterval = PauseThreshold / 2
+	// The users of a queue delay multiply it, because a block passes several queues of a node. The link delay is already a sum.
+	linkDelayDivisor = 4
 )
 
 // Consensus is the machine around consensus.Core. It alone adds epochs to the network against which
@@ -120,7 +122,10 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		c.blockGrowthPercent = c.core.PredictBlockGrowthPercent()
 		r.peers.broadcaster.SetBlockGrowth(c.blockGrowthPercent)
 	}
-	conditions := submission.Conditions{Schedule: *c.core.GetSchedule(), QueueDelay: c.queueMeter.getDelay(now)}
+	linkDelay := c.core.GetLinkDelay(now)
+	r.peers.broadcaster.SetQueueDelay(linkDelay)
+	conditions := submission.Conditions{Schedule: *c.core.GetSchedule(), QueueDelay: max(c.queueMeter.getDelay(now), linkDelay/linkDelayDivisor)}
+	conditions.HasLinkDelay = linkDelay > 0
 	conditions.Schedule.BlockGrowthPercent = c.blockGrowthPercent
 	c.core.SetQueueDelay(conditions.QueueDelay)
 	r.queueDelay.Store(int64(conditions.QueueDelay))

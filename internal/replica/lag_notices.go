@@ -52,6 +52,9 @@ func (p *currentPeers) GetRoundTripTime(member protocol.MemberIndex) (time.Durat
 	return p.connected.GetRoundTripTime(member)
 }
 
+// GetUplink implements protocol.UplinkView.
+func (p *currentPeers) GetUplink() protocol.Uplink { return protocol.GetUplink(p.connected) }
+
 func (p *currentPeers) handleNotice(from protocol.MemberIndex, frame Frame) error {
 	message, err := frame.DecodeMessage()
 	if err != nil {

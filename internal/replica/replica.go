@@ -121,7 +121,7 @@ func (r *Replica) RequestBlockSync() { r.applyEffects(r.sequencer.requestBlockSy
 // GetServingConditions returns the current conditions for the node's catchup.Server.
 func (r *Replica) GetServingConditions() catchup.ServingConditions {
 	hasRole := r.peers.network.GetCurrentEpoch().HasRole(r.peers.self)
-	return catchup.ServingConditions{QueueDelay: time.Duration(r.queueDelay.Load()), HasRole: hasRole}
+	return catchup.ServingConditions{QueueDelay: time.Duration(r.queueDelay.Load()), HasRole: hasRole, Uplink: r.currentPeers.GetUplink()}
 }
 
 // GetBacklog returns what waits for the disk.

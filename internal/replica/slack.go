@@ -9,7 +9,7 @@ import (
 
 // On a full uplink, messages leave in the order of their send time plus their slack. Unlike a strict priority, that starves none.
 const (
-	ownBlockSlack = 400 * time.Millisecond
+	OwnBlockSlack = 400 * time.Millisecond
 	responseSlack = 600 * time.Millisecond
 	historySlack  = 2 * time.Second
 )
@@ -24,7 +24,7 @@ func GetSlack(self protocol.MemberIndex, message protocol.Message) time.Duration
 	case messageRange == protocol.FirstFetchMessageType, isShard && shard.IsRebroadcast:
 		return responseSlack
 	case messageRange == protocol.FirstBroadcastMessageType && (!isShard || shard.Producer == self):
-		return ownBlockSlack
+		return OwnBlockSlack
 	}
 	return 0
 }

@@ -169,11 +169,15 @@ func (t *Transport) Run(ctx context.Context) error {
 func (t *Transport) maintainPeers(now, resumedAt time.Duration) {
 	peers := t.refreshMembership().peers
 	dialBudget, firstIndex := maxWarmDialsPerTick, rand.IntN(len(peers))
+	peerCount := 0
 	for offset := range peers {
 		if p := peers[(firstIndex+offset)%len(peers)]; p != nil {
-			p.runTimers(now, resumedAt, &dialBudget)
+			if p.runTimers(now, resumedAt, &dialBudget); !p.isRemoved {
+				peerCount++
+			}
 		}
 	}
+	t.pacer.SetPeerCount(peerCount)
 }
 
 func (t *Transport) stopTransport() {

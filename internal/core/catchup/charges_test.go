@@ -93,9 +93,9 @@ func TestFloodingMemberDoesNotTakeAllOfAServersBulkRate(t *testing.T) {
 	const floodingMember, lightUser, blockSizeBytes = 1, 2, 1 << 20
 	server, now := NewServer(nil), time.Unix(0, 0)
 	for range 100 {
-		server.trySpendBytes(now, floodingMember, true, blockSizeBytes)
+		server.trySpendBytes(now, floodingMember, true, blockSizeBytes, 0)
 	}
-	if isServed := server.trySpendBytes(now, lightUser, true, blockSizeBytes); !isServed {
+	if isServed := server.trySpendBytes(now, lightUser, true, blockSizeBytes, 0); !isServed {
 		t.Error("the light user's only old block was refused")
 	}
 }

@@ -92,7 +92,7 @@ func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bo
 	}
 	// The growth limits the copies that slow members send, and the polls for a block that does not exist.
 	poll.sentCount++
-	poll.dueAt = now.Add(f.peers.getRoundTripTime(poll.peer) + time.Duration(min(poll.sentCount, 8))*pollMargin + time.Duration(sizeBytes)*time.Second/pollBytesPerSecond)
+	poll.dueAt = now.Add(f.peers.getRoundTripTime(poll.peer) + time.Duration(min(poll.sentCount, 8))*pollMargin + f.getTransferTime(sizeBytes, pollBytesPerSecond))
 	f.addToRequest(current, entry, requestKey{peer: poll.peer, isCertifiedAncestor: entry.isCertifiedAncestor})
 	f.requestPastHeaders(current, entry, poll.peer)
 	return awaitsSeeds

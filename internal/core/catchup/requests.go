@@ -262,10 +262,16 @@ func (f *Fetcher) addToRequest(current *pass, entry *pendingBlock, key requestKe
 
 func (f *Fetcher) startRequest(now time.Time, state *request, peer protocol.MemberIndex, sizeBytes int) {
 	// Three round trips cover a new connection's handshake.
-	timeout := 100*time.Millisecond + 3*f.peers.getRoundTripTime(peer) + time.Duration(sizeBytes)*time.Second/assumedBytesPerSecond
+	timeout := 100*time.Millisecond + 3*f.peers.getRoundTripTime(peer) + f.getTransferTime(sizeBytes, assumedBytesPerSecond)
 	state.isInFlight, state.peer, state.sentAt, state.dueAt = true, peer, now, now.Add(timeout)
-	state.overdueAt = now.Add(overdueMargin + f.peers.getRoundTripTime(peer) + time.Duration(sizeBytes)*time.Second/overdueBytesPerSecond)
+	state.overdueAt = now.Add(overdueMargin + f.peers.getRoundTripTime(peer) + f.getTransferTime(sizeBytes, overdueBytesPerSecond))
 	state.attemptCount++
+}
+
+// getTransferTime returns how long a response of sizeBytes takes at bytesPerSecond, or within its share of a link like this node's.
+func (f *Fetcher) getTransferTime(sizeBytes, bytesPerSecond int) time.Duration {
+	linkTime := protocol.GetUplink(f.Peers).GetUploadTime(sizeBytes) * (time.Second / uplinkSharedTime)
+	return max(linkTime, time.Duration(sizeBytes)*time.Second/time.Duration(bytesPerSecond))
 }
 
 func (f *Fetcher) completeRequest(state *request) {

@@ -52,6 +52,7 @@ type ServingConditions struct {
 	QueueDelay time.Duration
 	// HasRole is set for a signer or producer. Finality waits for it, so it serves at most half of the bulk rate.
 	HasRole bool
+	Uplink  protocol.Uplink
 }
 
 // Server responds to requests from a Source within rate limits. It is not safe for concurrent use.
@@ -59,6 +60,7 @@ type Server struct {
 	source                          Source
 	peerBytes, lookups              memberBudget
 	bulkBytes, recentBytes, headers fairBudget
+	uplink                          uplinkBudget
 	// finalSlot is that of the chain link at finalHeight.
 	finalHeight uint64
 	finalSlot   protocol.Slot
@@ -72,6 +74,7 @@ type Server struct {
 func NewServer(source Source) *Server {
 	return &Server{
 		source:      source,
+		uplink:      newUplinkBudget(),
 		bulkBytes:   newFairBudget(bulkBytesPerSecond, bulkBytesPerSecond/4),
 		recentBytes: newFairBudget(recentBytesPerSecond, recentBytesPerSecond/2),
 		headers:     newFairBudget(headersPerSecond, headersPerSecond/2),
@@ -126,6 +129,9 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 		return nil, err
 	}
 	for _, hash := range request.Hashes {
+		if s.uplink.isInTransit(now, from, hash) {
+			continue
+		}
 		header, err := s.source.ReadHeader(hash)
 		if err != nil {
 			return nil, err
@@ -139,6 +145,7 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 		if encoded == nil {
 			unavailable = append(unavailable, hash)
 		} else {
+			s.uplink.recordResponse(now, from, header, s.Conditions.Uplink)
 			responses = append(responses, &EncodedBlockResponse{Request: request, Encoded: encoded})
 		}
 	}
@@ -162,7 +169,7 @@ func (s *Server) updateFinalSlot() error {
 func (s *Server) trySpendOnBlock(now time.Time, from protocol.MemberIndex, request *BlockRequest, header *protocol.Header) bool {
 	sizeBytes := max(int(header.BodySizeBytes), minResponseCostBytes)
 	if !request.IsBulk && header.Slot > s.finalSlot {
-		return s.trySpendBytes(now, from, false, sizeBytes)
+		return s.trySpendBytes(now, from, false, sizeBytes, 0)
 	}
 	extraBytes := 0
 	if request.IsCertifiedAncestor {
@@ -172,17 +179,18 @@ func (s *Server) trySpendOnBlock(now time.Time, from protocol.MemberIndex, reque
 	if s.Conditions.HasRole {
 		extraBytes = max(extraBytes, sizeBytes)
 	}
-	return s.trySpendBytes(now, from, true, sizeBytes+extraBytes)
+	return s.trySpendBytes(now, from, true, sizeBytes, extraBytes)
 }
 
-func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk bool, sizeBytes int) bool {
+// trySpendBytes charges extraBytes, which take no time on the uplink, only to the bulk rate.
+func (s *Server) trySpendBytes(now time.Time, from protocol.MemberIndex, isBulk bool, sizeBytes, extraBytes int) bool {
 	var isAllowed bool
 	if isBulk {
-		isAllowed = s.bulkBytes.trySpend(now, from, sizeBytes)
+		isAllowed = s.bulkBytes.trySpend(now, from, sizeBytes+extraBytes)
 	} else {
 		isAllowed = s.peerBytes.trySpend(now, from, sizeBytes) && s.recentBytes.trySpend(now, from, sizeBytes)
 	}
-	if !isAllowed {
+	if isAllowed = isAllowed && s.uplink.trySpend(now, from, isBulk, sizeBytes, s.Conditions.Uplink); !isAllowed {
 		s.RefusedCount++
 	}
 	return isAllowed

@@ -123,6 +123,8 @@ type Config struct {
 	VoteDissemination voterelay.Mode
 	// AdjustVoting, if set, changes the voting configuration. The simulator plants bugs with it.
 	AdjustVoting func(*finality.Config)
+	// RecordExecution, if set, is called for every execution of a block. The simulator charges CPU time with it.
+	RecordExecution func(bodySizeBytes uint32)
 }
 
 // DefaultStallTimeout is the default of Config.StallTimeout.
@@ -144,6 +146,7 @@ type Core struct {
 	anchors      anchorRegistry
 	progress     finalityProgress
 	tentative    tentativeState
+	linkDelay    linkDelaySample
 	production   productionState
 	forkChoice   forkChoiceState
 	inventory    inventoryState

@@ -76,6 +76,9 @@ func (c *Core) executeChainBlock(chainBlock *dag.Block) (*ledger.Diff, error) {
 			return nil, err
 		}
 		c.statistics.ExecutedOperationCount += uint64(block.OperationCount)
+		if c.config.RecordExecution != nil {
+			c.config.RecordExecution(block.BodySizeBytes)
+		}
 		c.tentative.cachedBytes += uint64(block.BodySizeBytes)
 	}
 	return c.executor.Execute(chainBlock.SelectedParent.Hash, bodies)

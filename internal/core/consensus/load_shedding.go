@@ -1,8 +1,9 @@
 package consensus
 
 import (
-	"math"
 	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // SetQueueDelay sets how long messages wait for this node. Its next blocks report that to the members' admission
 // control. Above sheddingQueueDelay, it waits longer for blocks and executes only notarized ones tentatively.
 func (c *Core) SetQueueDelay(delay time.Duration) {
-	c.production.queueDelayMs = uint16(min(delay.Milliseconds(), math.MaxUint16))
+	c.production.queueDelayMs = uint16(min(delay.Milliseconds(), submission.SaturatedQueueDelayMs-1))
 	c.tentative.stopsAtAnchor = delay > sheddingQueueDelay
 	excessDelay := max(0, delay-sheddingQueueDelay)
 	c.fetcher.SetExcessQueueDelay(excessDelay)

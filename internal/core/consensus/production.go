@@ -90,12 +90,17 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		return
 	}
 	var batches []*protocol.Batch
+	queueDelayMs := c.production.queueDelayMs
 	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, maxBacklog)) {
 		limits := c.GetBlockLimits(epoch, slot)
 		if c.GetSchedule().IsLateProducer(c.config.Self) {
 			limits.SizeBytes = min(limits.SizeBytes, c.selector.GetLateBlockLimit())
 		}
-		batches = c.queue.TakeBatches(slot, submission.BlockLimits(limits))
+		var isLinkFull bool
+		batches, isLinkFull = c.queue.TakeBatchesUpTo(slot, submission.BlockLimits(limits), c.getTargetBlockBytes(epoch))
+		if isLinkFull || c.GetLinkDelay(now) >= saturatedLinkDelay {
+			queueDelayMs = submission.SaturatedQueueDelayMs
+		}
 		// The queue may already accept the batches of the next epoch's version. Their senders resend them.
 		batches = slices.DeleteFunc(batches, func(batch *protocol.Batch) bool { return !batch.IsValidIn(epoch.Configuration) })
 	}
@@ -109,7 +114,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
 	header.PreferredStride = c.selector.GetPreferredStride(slot)
 	header.LateProducers = c.selector.ListLateProducers(epoch, slot)
-	header.QueueDelayMs = c.production.queueDelayMs
+	header.QueueDelayMs = queueDelayMs
 	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
 		return
 	}

@@ -15,8 +15,11 @@ import (
 const (
 	// A node is syncing once its commits have been more than maxLag of ledger time behind a known
 	// finalization for lagTolerance. The tolerance covers one large step that is being executed.
-	maxLag       = 5 * time.Second
+	// Until then its member's payments are still final within protocol.MaxFinalityLag, so it does not refuse them.
+	maxLag       = protocol.MaxFinalityLag - lagTolerance
 	lagTolerance = 3 * time.Second
+	// maxBacklogAge is by how much a new checkpoint may be older than the stall timeout.
+	maxBacklogAge = 5 * time.Second
 )
 
 // State says how current a node's final ledger is.
@@ -102,7 +105,7 @@ func (c *Core) GetState(now time.Time) (state State, reason string, refusesSubmi
 		return StateStalled, fmt.Sprintf("no checkpoint has been finalized for %s", now.Sub(progress.finalizedAt).Round(time.Second)), refusesBacklog
 	case !hasCaughtUp:
 		return StateSyncing, "waiting for the first checkpoint since the node started", true
-	case age > c.config.StallTimeout+maxLag:
+	case age > c.config.StallTimeout+maxBacklogAge:
 		return StateSyncing, fmt.Sprintf("the last checkpoint is %s old: a backlog is being finalized, or the local clock is ahead", age), refusesBacklog
 	}
 	return StateReady, "", false

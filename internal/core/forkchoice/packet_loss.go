@@ -45,6 +45,7 @@ type lossState struct {
 	hasLagged    bool
 	// saturatedUntil follows the last time that messages waited for this node's CPU.
 	saturatedUntil time.Time
+	isFastNetwork  bool // Δ is below SlowNetworkDelayBound.
 }
 
 // RecordSaturation keeps the next blocks' delays from counting as packet loss, because this node is short of CPU time.
@@ -79,7 +80,8 @@ func (s *Selector) UpdateLossDelay(now time.Time, networkDelayBound time.Duratio
 		peakDelay = loss.slowPeakDelay
 	}
 	loss.hasLagged = now.Before(loss.laggingUntil)
-	if peakDelay >= networkDelayBound*minLossDelayPercent/100 {
+	loss.isFastNetwork = networkDelayBound < SlowNetworkDelayBound
+	if peakDelay-s.getUploadDelay() >= networkDelayBound*minLossDelayPercent/100 {
 		if loss.delay == 0 {
 			clear(s.lateness.reports) // The lower Δ has made many honest blocks late.
 		}

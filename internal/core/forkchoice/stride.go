@@ -110,7 +110,11 @@ func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBo
 	}
 	s.recordDelivery(now, header, delay, delayBound)
 	if previous := s.strides.samples[header.Producer]; header.Slot > previous.slot && header.Slot <= s.Network.GetSlotAt(now) {
-		sample := blockSample{header.Slot, delay, [peakBlockCount]time.Duration{s.loss.getLinkDelay(now, delay)}, [peakBlockCount]uint32{header.BodySizeBytes}}
+		linkDelay := s.loss.getLinkDelay(now, delay)
+		if s.loss.isFastNetwork && isInSlowStart(header, previous) {
+			linkDelay = 0
+		}
+		sample := blockSample{header.Slot, delay, [peakBlockCount]time.Duration{linkDelay}, [peakBlockCount]uint32{header.BodySizeBytes}}
 		copy(sample.linkDelays[1:], previous.linkDelays[:])
 		copy(sample.sizesBytes[1:], previous.sizesBytes[:])
 		s.strides.samples[header.Producer] = sample

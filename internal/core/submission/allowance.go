@@ -99,7 +99,8 @@ func (r *Router) updateAllowance(now time.Time) {
 	wasOverloaded := now.Before(allowance.LimitedUntil)
 	finalizedCost, visibleBacklog := r.load.advanceFinality(r.final.Slot, r.config.Network.GetSlotAt(now.Add(-protocol.MaxFinalityLag)))
 	window.updateAverages(now, finalizedCost, !wasOverloaded && allowance.WindowUsage < maxBaselineUsage)
-	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, r.getReportedDelay()), window.admissionRate
+	reportedDelay := r.getReportedDelay()
+	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, reportedDelay), window.admissionRate
 
 	visibleLoad, baseLatency, oneWayDelay := r.sampleBlocks()
 	allowance.DistanceDelay = computeDistanceDelay(oneWayDelay)
@@ -112,9 +113,14 @@ func (r *Router) updateAllowance(now time.Time) {
 	if load > minCapacity && r.getTrimmedLoad(protocol.MaxBatchSizeBytes) > minCapacity {
 		r.uploadMargin.recordHighLoad(now)
 	}
+	if r.updateLinkState(now, reportedDelay); r.links.isSaturated {
+		minCapacity /= saturatedCapacityDivisor
+	}
 	windowSeconds := (baseLatency + queueTime + pacingTime).Seconds()
 	if !wasOverloaded {
 		capacity = max(headroomFactor*capacity, peakLoadFactor*minCapacity)
+	} else if r.links.isSaturated {
+		windowSeconds += fullLinkLatency.Seconds()
 	}
 	windowCost := max(1, capacity*windowSeconds)
 	getUsage := func(backlog, load float64) float64 { return (backlog + load*pacingTime.Seconds()) / windowCost }
@@ -130,11 +136,17 @@ func (r *Router) updateAllowance(now time.Time) {
 	}
 
 	limit := max(minCapacity, minGain*window.serviceRate, min(maxGain*window.serviceRate, (windowCost-backlog)/pacingTime.Seconds()))
+	if reportedDelay.Milliseconds() >= SaturatedQueueDelayMs {
+		limit = max(minCapacity, drainGain*window.serviceRate)
+	}
 	// The members' moving averages lag a step. A node that takes no part in it cannot assume that all others do.
 	growth := max(1, min(load/max(1, meanLoad), window.admissionRate/max(1, baselineFactor*window.baseline)))
 	allowance.CostPerSecond = growth * computeFairShare(r.load.memberLoads, limit/growth)
+	if r.links.isSaturated {
+		allowance.CostPerSecond = r.limitToOwnBacklog(allowance.CostPerSecond, windowSeconds)
+	}
 	const meanTransferBytes = 500 // The required rate confirms no overload, whatever the size of its transfers.
-	window.isConfirmed = window.isConfirmed || r.getTrimmedLoad(meanTransferBytes) > minCapacity
+	window.isConfirmed = window.isConfirmed || r.links.isSaturated || r.getTrimmedLoad(meanTransferBytes) > minCapacity
 	if !window.isConfirmed {
 		allowance.CostPerSecond = max(allowance.CostPerSecond, baselineFactor*window.baseline)
 	}

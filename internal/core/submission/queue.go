@@ -2,6 +2,7 @@ package submission
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -169,6 +170,12 @@ func (q *Queue) HandleBlock(block *protocol.Block) {
 // TakeBatches removes and returns the body of the block for slot. Senders get equal shares of
 // limits, and a share that one leaves unused goes to the others.
 func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.Batch {
+	batches, _ := q.TakeBatchesUpTo(slot, limits, math.MaxInt)
+	return batches
+}
+
+// TakeBatchesUpTo is TakeBatches, but adds no batch once the body has targetBytes. It reports whether that omitted any.
+func (q *Queue) TakeBatchesUpTo(slot protocol.Slot, limits BlockLimits, targetBytes int) (batches []*protocol.Batch, hasOmitted bool) {
 	q.discardBefore(slot)
 	candidates := make([]candidateBatch, 0, len(q.entries))
 	for offset := range q.senders {
@@ -180,9 +187,12 @@ func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.
 	}
 	slices.SortStableFunc(candidates, func(a, b candidateBatch) int { return cmp.Compare(a.share, b.share) })
 	q.promoteLargeBatch(candidates, limits)
-	var batches []*protocol.Batch
 	for _, candidate := range candidates {
 		if entry := candidate.entry; entry.batch != nil && entry.usage.isWithin(limits) {
+			if hasOmitted = targetBytes <= 0; hasOmitted {
+				break
+			}
+			targetBytes -= entry.usage.SizeBytes
 			batches, limits = append(batches, entry.batch), limits.subtractLimits(entry.usage)
 			q.statistics.DuplicateCount += uint64(len(q.entries[entry.batch.Digest]) - 1)
 			q.quotas.chargeInclusion(slot, entry.sender.member, entry.batch)
@@ -191,7 +201,7 @@ func (q *Queue) TakeBatches(slot protocol.Slot, limits BlockLimits) []*protocol.
 	}
 	q.statistics.TakenCount += uint64(len(batches))
 	q.discardBefore(slot + 1)
-	return batches
+	return batches, hasOmitted
 }
 
 // discardBefore drops the batches that no block from slot on may hold, and all removed entries.

@@ -130,7 +130,11 @@ func (r *Router) getOverdueTime(now time.Time, pending attempt) time.Time {
 
 // getBlockTimeout grows with the load, because a needless resend is a duplicate that every node must process.
 func (r *Router) getBlockTimeout() time.Duration {
-	return min(maxBlockTimeout, r.history.blockTimeout+r.oldBranchLag+queueDelayFactor*r.allowance.QueueDelay)
+	timeout := r.history.blockTimeout
+	if r.links.isTight {
+		timeout *= tightTimeoutFactor
+	}
+	return min(maxBlockTimeout, timeout+r.oldBranchLag+queueDelayFactor*r.allowance.QueueDelay)
 }
 
 func (r *Router) isStalled(now time.Time) bool {
@@ -143,7 +147,9 @@ func (r *Router) HandleBlock(now time.Time, block *protocol.Block) {
 	r.history.recordBlock(now, block.Header, delay)
 	r.load.recordBlock(r.config.Network, block, r.getGrownLimits(), delay)
 	freeShare := max(0, wholeShare-measureBlock(block).getShare(r.getGrownLimits()))
-	r.roomShare = min(maxRoomShare, r.roomShare+freeShare/roomGrowthDivisor)
+	if !r.isLimitedByLink(block) {
+		r.roomShare = min(maxRoomShare, r.roomShare+freeShare/roomGrowthDivisor)
+	}
 	if r.newestSlot = max(r.newestSlot, block.Slot); len(r.tracked) == 0 {
 		return
 	}
@@ -188,7 +194,7 @@ func (r *Router) finishAttempts(now time.Time, block *protocol.Block, included u
 			continue
 		}
 		r.statistics.OmissionCount++
-		if r.isCongested(block, awaited.usage, included) {
+		if r.isLimitedByLink(block) || r.isCongested(block, awaited.usage, included) {
 			isFull = true
 		} else {
 			awaited.hasFailed, isAtFault, isFirstAttempt = true, true, isFirstAttempt || isFirst
@@ -293,13 +299,13 @@ func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) boo
 // Only an overload that honest producers' blocks confirm outweighs that, because Byzantine blocks cause long queues and limits.
 func (r *Router) isResendUrgent(now time.Time) bool {
 	schedule := &r.history.schedule
-	return (schedule.IsCoordinated || (schedule.HasPacketLoss && schedule.HasSuspectedProducers)) && (!now.Before(r.allowance.LimitedUntil) || !r.window.isConfirmed)
+	return !r.links.isTight && (schedule.IsCoordinated || (schedule.HasPacketLoss && schedule.HasSuspectedProducers)) && (!now.Before(r.allowance.LimitedUntil) || !r.window.isConfirmed)
 }
 
 // selectFanOut returns the number of producers that get a resend.
 func (r *Router) selectFanOut(now time.Time, failed *dispatch) int {
 	switch {
-	case failed.usage.SizeBytes > maxCopiedSizeBytes:
+	case failed.usage.SizeBytes > maxCopiedSizeBytes || r.links.isTight:
 		return 1
 	case r.isResendUrgent(now):
 		return maxLossFanOut

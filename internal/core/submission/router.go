@@ -68,6 +68,7 @@ type Router struct {
 	load         loadMeter
 	window       admissionWindow
 	queueDelay   time.Duration
+	links        linkState
 	uploadMargin uploadMargin
 	allowance    Allowance
 	// roomShare is the share of a block that the router expects a producer to have room for.
@@ -128,11 +129,13 @@ type Conditions struct {
 	Schedule protocol.Schedule
 	// QueueDelay is how long messages and commits wait for this node.
 	QueueDelay time.Duration
+	// HasLinkDelay is set while blocks wait for links.
+	HasLinkDelay bool
 }
 
 // SetConditions replaces the conditions.
 func (r *Router) SetConditions(conditions Conditions) {
-	r.history.schedule, r.queueDelay = conditions.Schedule, conditions.QueueDelay
+	r.history.schedule, r.queueDelay, r.links.hasDelay = conditions.Schedule, conditions.QueueDelay, conditions.HasLinkDelay
 }
 
 // AddOperation queues an operation of the node's member. It must be encodable and have its expiry.

@@ -14,6 +14,8 @@ const (
 	jitterDivisor = 16
 	// sendDeadlineTolerance is the part of the margin that a late timer may use.
 	sendDeadlineTolerance = baseMargin / 3
+	// A queue delay above maxMarginQueueDelay is that of blocks on full links, which batches pass.
+	maxMarginQueueDelay = 200 * time.Millisecond
 	// maxTimerDelay bounds how much earlier the router wakes because its timer has been late.
 	maxTimerDelay = 100 * time.Millisecond
 	// A message is assumed to move at linkBytesPerSecond, and at windowSizeBytes per round trip.
@@ -75,7 +77,7 @@ func (r *Router) getMessageLimits() usage {
 	// A message may exceed the mean block by three eighths of the base limit, however far the limits have grown.
 	extraBytes := getBlockLimits(r.config.Network).scaleLimits(3, 8).SizeBytes
 	extraShare := extraBytes * wholeShare / limits.SizeBytes
-	share := max(r.load.meanShare+extraShare, r.newUsage.getShare(limits)/max(1, blockCount))
+	share := max(min(r.load.meanShare+extraShare, r.getLinkMessageShare(limits)), r.newUsage.getShare(limits)/max(1, blockCount))
 	limits = limits.scaleLimits(share, wholeShare).clampLimits(r.getRoom())
 	limits.SizeBytes = r.limitToSlowStart(limits.SizeBytes)
 	return limits
@@ -100,7 +102,8 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 	epoch := network.GetCurrentEpoch()
 	// The extra eighth lets ordinary traffic pass a large file that has reserved the next blocks.
 	budget := room.scaleLimits(9, 8)
-	margin := baseMargin + r.history.learnedMargin + r.timerDelay + max(2*r.allowance.QueueDelay, r.allowance.QueueDelay+r.uploadMargin.getMargin(now))
+	queueDelay := min(r.allowance.QueueDelay, maxMarginQueueDelay)
+	margin := baseMargin + r.history.learnedMargin + r.timerDelay + max(2*queueDelay, queueDelay+r.uploadMargin.getMargin(now))
 	var best, fallback route
 	firstSlot := max(minSlot, r.history.schedule.GetRound(network.GetSlotAt(now)+1).FirstSlot)
 	for slot := firstSlot; slot <= firstSlot+network.Timing.CountSlots(routingHorizon.Milliseconds()); slot++ {
@@ -147,5 +150,6 @@ func (r *Router) findRoute(now time.Time, load, room usage, minSlot protocol.Slo
 func (r *Router) getRandomizedDeadline(candidate route) time.Time {
 	meanSizeBytes := getBlockLimits(r.config.Network).scaleLimits(r.load.meanShare, wholeShare).SizeBytes
 	random := rand.New(rand.NewPCG(uint64(candidate.slot), uint64(r.config.Self)<<16|uint64(candidate.producer)))
-	return candidate.sendDeadline.Add(-time.Duration(random.IntN(meanSizeBytes+1)) * blockDelayPerByte)
+	sizeBytes := random.IntN(meanSizeBytes + 1)
+	return candidate.sendDeadline.Add(-max(time.Duration(sizeBytes)*blockDelayPerByte, r.links.uplink.GetBroadcastTime(sizeBytes)))
 }

@@ -6,7 +6,7 @@ import "time"
 const (
 	// On the uplink.
 	sendTimePerMessage = 65 * time.Microsecond
-	sendTimePerByte    = 7 * time.Nanosecond
+	defaultLinkMbit    = 8000.0 / 7 // 7 ns per byte.
 
 	// On the peer handler's core.
 	receiveTimePerMessage = 20 * time.Microsecond
@@ -20,9 +20,13 @@ const (
 	operationsPerSync = 4
 
 	// On the core of consensus.
-	eventTime            = 10 * time.Microsecond
-	executionTimePerByte = 10 * time.Nanosecond
+	eventTime = 10 * time.Microsecond
+	// bodyTimePerByte covers a block that is executed once. Config.ExecutionTimePerByte is the part that a reorganization repeats.
+	bodyTimePerByte = 10 * time.Nanosecond
 )
+
+// MeasuredExecutionTimePerByte is the realistic value of Config.ExecutionTimePerByte.
+const MeasuredExecutionTimePerByte = 4 * time.Nanosecond
 
 // Costs sums what nodes received from others, and their signature checks.
 type Costs struct {

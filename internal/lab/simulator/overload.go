@@ -37,10 +37,11 @@ func (s *simulation) getMinCapacity() float64 {
 	return float64(s.TransfersPerSecond*submission.GetCost(1, encodedSizeBytes)) * 10_000 / 8000
 }
 
-func (p *process) getExecutionTime(sizeBytes uint32) time.Duration {
-	duration := time.Duration(sizeBytes) * executionTimePerByte
+// getAcceptanceTime returns what consensus takes once per block. It includes Overload.Slowdown, which so sets a known capacity.
+func (p *process) getAcceptanceTime(sizeBytes uint32) time.Duration {
+	timePerByte := bodyTimePerByte
 	if sizeBytes > 0 && slices.Contains(p.Overload.SlowMembers, p.member) {
-		return duration * time.Duration(p.Overload.Slowdown)
+		timePerByte *= time.Duration(p.Overload.Slowdown)
 	}
-	return duration
+	return time.Duration(sizeBytes) * max(0, timePerByte-p.ExecutionTimePerByte)
 }

@@ -19,7 +19,9 @@ const (
 	// onsetDuration counts the transfers that are in flight when the fault begins.
 	onsetDuration = 3 * time.Second
 	// transferSizeBytes is the mean of the benchmark's workload.
-	transferSizeBytes = 500
+	transferSizeBytes     = 500
+	overloadMemoSizeBytes = 1800
+	overloadFactor        = 4
 )
 
 // conditions are what distinguishes a scenario from steady.
@@ -29,6 +31,8 @@ type conditions struct {
 	// jitter is the most that a message is delayed at random, and clockLag is how late one honest signer's clock is.
 	jitter, clockLag                         time.Duration
 	hasCrash, hasDelayStep, isWide, isUneven bool
+	// hasOverload multiplies the rate by overloadFactor for the first two thirds of the duration.
+	hasOverload bool
 	// degradation applies to 30% of the members.
 	degradation labnet.Degradation
 	// isolatedRegionCount regions are cut off for the first half of the duration, with the stall refusal off if they are several.
@@ -39,6 +43,7 @@ var scenarioConditions = map[string]conditions{
 	"steady":           {},
 	"uneven":           {isUneven: true, jitter: labnet.UnevenJitter / 2},
 	"max-size":         {transferSizeBytes: 2048},
+	"link-overload":    {hasOverload: true},
 	"crash":            {hasCrash: true},
 	"crash-jitter":     {hasCrash: true, jitter: 300 * time.Millisecond},
 	"crash-late-clock": {hasCrash: true, clockLag: 900 * time.Millisecond},
@@ -67,9 +72,11 @@ type Scenario struct {
 	Behaviors                               []string
 	MemberCount, ProducerCount, SignerCount int
 	// TransfersPerSecond sets the block sizes. Fewer transfers are simulated, and each is larger.
-	TransfersPerSecond   int
-	LateMessagesPerMille int
-	LossPercent          float64
+	TransfersPerSecond      int
+	LateMessagesPerMille    int
+	LossPercent             float64
+	LinkMbit, PlainLinkMbit float64
+	ExecutionTimePerByte    time.Duration
 	// Duration is the time after the warm-up.
 	Duration time.Duration
 }
@@ -84,11 +91,20 @@ func (s Scenario) NewConfig(seed uint64) (Config, error) {
 		GetRoundTripTime: GetNamedNetwork(s.Network), LateMessagesPerMille: s.LateMessagesPerMille,
 		LossPercent: s.LossPercent, Duration: faultStart + s.Duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: min(s.TransfersPerSecond, simulatedTransfersPerSecond),
 	}
+	config.LinkMbit, config.PlainLinkMbit, config.ExecutionTimePerByte = s.LinkMbit, s.PlainLinkMbit, s.ExecutionTimePerByte
 	if err := s.validateParameters(); err != nil {
 		return config, err
 	}
 	config.OperationSizeBytes = s.TransfersPerSecond * cmp.Or(conditions.transferSizeBytes, transferSizeBytes) / config.TransfersPerSecond
 	conditions.addFaults(&config)
+	if conditions.hasOverload {
+		config.OperationSizeBytes, config.MemoSizeBytes = 0, overloadMemoSizeBytes
+		config.TransfersPerSecond = max(1, s.TransfersPerSecond*transferSizeBytes/overloadMemoSizeBytes)
+		config.Overload = Overload{
+			At: faultStart, Duration: s.Duration * 2 / 3, Members: listMemberRange(0, s.MemberCount),
+			TransfersPerSecond: (overloadFactor - 1) * config.TransfersPerSecond,
+		}
+	}
 	if conditions.isWide {
 		config.AdjustGenesis = func(genesis *protocol.Genesis) {
 			slots := labnet.SlotParameters{SlotDuration: time.Second, ProducersPerSlot: s.ProducerCount}
@@ -176,6 +192,10 @@ func (s Scenario) validateParameters() error {
 		return fmt.Errorf("%d producers, %d signers and %d nodes: expected 4 <= producers <= signers <= nodes", s.ProducerCount, s.SignerCount, s.MemberCount)
 	case !(s.LossPercent >= 0 && s.LossPercent <= 100):
 		return fmt.Errorf("loss percent %g is outside the range 0 to 100", s.LossPercent)
+	case !(s.LinkMbit >= 0 && s.PlainLinkMbit >= 0):
+		return fmt.Errorf("link rates %g and %g Mbit/s must not be negative", s.LinkMbit, s.PlainLinkMbit)
+	case s.ExecutionTimePerByte < 0:
+		return fmt.Errorf("execution time %s must not be negative", s.ExecutionTimePerByte)
 	case s.TransfersPerSecond <= 0 || s.Duration <= 0:
 		return fmt.Errorf("rate %d and duration %s must be positive", s.TransfersPerSecond, s.Duration)
 	}

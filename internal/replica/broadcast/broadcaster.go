@@ -61,6 +61,7 @@ type Broadcaster struct {
 	receptions sync.Map // From protocol.Hash to reception.
 
 	growthPercent atomic.Int64
+	queueDelay    atomic.Int64
 	relayLimits   atomic.Pointer[map[protocol.MemberIndex]int]
 }
 

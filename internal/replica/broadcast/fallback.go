@@ -32,7 +32,7 @@ func (b *Broadcaster) restartTimerLocked(state *producerState, record *blockReco
 			timeout += timeout + roundTrip // The relays' timeout, then their repair.
 		}
 	}
-	if record.timer == nil {
+	if timeout += time.Duration(b.queueDelay.Load()); record.timer == nil {
 		record.timer = b.config.StartTimer(timeout, func() { b.handleTimeout(state, record) })
 	} else {
 		record.timer.Reset(timeout)

@@ -49,7 +49,12 @@ func (b *Broadcaster) PublishBlock(block protocol.Publication) error {
 	if err := b.sendBlock(epoch, block.Block, commitment, listRegions(epoch), block.IsRedundant); err != nil {
 		return err
 	}
+	uploadBytes := countUploadBytes(epoch, b.config.Self, commitment.SizeBytes, b.shardsSmallRegions(epoch, commitment.SizeBytes))
 	for _, rebroadcast := range block.Rebroadcasts {
+		uploadBytes += len(rebroadcast.Regions) * 2 * int(rebroadcast.Block.BodySizeBytes)
+		if uplink := protocol.GetUplink(b.config.Peers); uplink.Lateness+uplink.GetUploadTime(uploadBytes) > regularUploadTime {
+			break
+		}
 		cited := newCommitment(rebroadcast.Block.Header)
 		commitment.Block, commitment.SizeBytes, commitment.IsRebroadcast = cited.Block, cited.SizeBytes, true
 		if err := b.sendBlock(epoch, rebroadcast.Block, commitment, rebroadcast.Regions, true); err != nil {
@@ -65,10 +70,11 @@ func (b *Broadcaster) sendBlock(epoch *protocol.Epoch, block *protocol.Block, co
 	codings := map[int][]*ShardMessage{} // By data shard count, which depends on the region's size.
 	var envelopes []protocol.Envelope
 	var directRecipients []protocol.MemberIndex
+	shardsSmallRegions := b.shardsSmallRegions(epoch, commitment.SizeBytes)
 	for _, region := range regions {
 		order := shuffleRegion(epoch, region, identifyCommitment(&commitment))
 		dataShardCount := selectDataShardCount(&commitment, len(order))
-		if dataShardCount == 0 {
+		if dataShardCount == 0 || (len(order) <= maxSmallRegionSize && !shardsSmallRegions) {
 			directRecipients = append(directRecipients, order...)
 			continue
 		}
@@ -110,7 +116,7 @@ func (p *publishedBlocks) assignShards(now time.Time, region string, shards []*S
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	dataShardCount := shards[0].DataShardCount
-	sentCount := (3*dataShardCount + 1) / 2 // A third of the relays may fail.
+	sentCount := countRegularShards(dataShardCount)
 	if p.repairScores[region] > repairPenalty {
 		sentCount = 19 * dataShardCount / 10 // The most that keeps the received bytes below twice the payload.
 	}

@@ -12,7 +12,9 @@ import (
 const (
 	// Up to these sizes of the block or the region, the producer sends the whole block to each member.
 	maxDirectSizeBytes   = 16 << 10
-	maxDirectMemberCount = 5
+	maxDirectMemberCount = 2
+	// A small region gets shards only if whole copies would take too long to upload, because its few relays may all fail.
+	maxSmallRegionSize = 5
 
 	// A block has regularDataShardCount data shards, unless their size would leave this range.
 	minShardSizeBytes     = 4 << 10

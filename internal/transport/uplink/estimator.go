@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"math/bits"
 	"time"
 )
 
@@ -17,11 +16,10 @@ const (
 	// maxDeliveryInterval bounds Delivery.Interval and Delivery.AckDelay.
 	maxDeliveryInterval = 50 * time.Millisecond
 
-	// A window is saturated if saturatedPercent of its bytes, for at least minQueuedPeerCount peers, met a queue of minQueueDelay.
-	// The uplink is the only hop that so many paths share.
-	minQueueDelay      = 25 * time.Millisecond
-	saturatedPercent   = 85
-	minQueuedPeerCount = 3
+	// A window is saturated if saturatedPercent of its bytes met a queue of minQueueDelay.
+	// Half of that delay only keeps the limit from rising.
+	minQueueDelay    = 50 * time.Millisecond
+	saturatedPercent = 85
 	// minBytesPerSecond is 8 Mbit/s. A queue at a lower rate has another cause than this node's traffic.
 	minBytesPerSecond = 1e6
 	// The capacity is a mean of at most maxSampleWeight saturated windows. A pause of episodeGap halves the weight of the earlier ones.
@@ -51,16 +49,16 @@ type Delivery struct {
 
 // bin describes one binDuration.
 type bin struct {
-	// sizeBytes left the uplink. measuredBytes entered it and had a Delivery.RoundTrip, which showed a queue for queuedBytes.
-	sizeBytes, measuredBytes, queuedBytes int
-	queuedPeers                           uint64 // Has bit Delivery.Peer % 64.
+	// sizeBytes left the uplink. measuredBytes entered it and had a Delivery.RoundTrip.
+	// That showed half of minQueueDelay for delayedBytes, and all of it for queuedBytes.
+	sizeBytes, measuredBytes, delayedBytes, queuedBytes int
 }
 
 func (b *bin) addBin(other bin) {
 	b.sizeBytes += other.sizeBytes
 	b.measuredBytes += other.measuredBytes
+	b.delayedBytes += other.delayedBytes
 	b.queuedBytes += other.queuedBytes
-	b.queuedPeers |= other.queuedPeers
 }
 
 // recentMax is the maximum of the values of the last one to two peakLifetime.
@@ -82,7 +80,8 @@ func (m *recentMax[Value]) addValue(now time.Duration, value Value) Value {
 // estimator finds the rate of the uplink. Acknowledged bytes left it one minimum round trip earlier, so the deliveries of
 // all peers, shifted by that time, add up to its output. While every path shows a queue, that output is its capacity.
 type estimator struct {
-	bins [binCount]bin
+	bins  [binCount]bin
+	paths pathSamples
 	// nextIndex is the first bin that may still get deliveries.
 	nextIndex     int64
 	feedbackDelay recentMax[time.Duration]
@@ -100,8 +99,14 @@ func (e *estimator) recordDelivery(now time.Duration, delivery Delivery) {
 	spannedCount := max(1, min(delivery.Interval, maxDeliveryInterval).Round(binDuration)/binDuration)
 	departed := bin{sizeBytes: delivery.SizeBytes / int(spannedCount)}
 	entered := bin{measuredBytes: departed.sizeBytes}
+	if delivery.RoundTrip-delivery.MinRoundTrip >= minQueueDelay/2 {
+		entered.delayedBytes = departed.sizeBytes
+	}
 	if delivery.RoundTrip-delivery.MinRoundTrip >= minQueueDelay {
-		entered.queuedBytes, entered.queuedPeers = departed.sizeBytes, 1<<(uint(delivery.Peer)%64)
+		entered.queuedBytes = departed.sizeBytes
+	}
+	if delivery.RoundTrip > 0 {
+		e.paths.recordSample(acknowledgedAt-delivery.RoundTrip, delivery.Peer, entered.delayedBytes > 0)
 	}
 	for offset := range spannedCount {
 		e.addToBin(acknowledgedAt-offset*binDuration-max(0, delivery.MinRoundTrip), departed)
@@ -139,17 +144,18 @@ func (e *estimator) evaluateBins(now time.Duration) {
 func (e *estimator) evaluateWindow(endTime time.Duration, window bin, feedbackDelay time.Duration) {
 	rate := float64(window.sizeBytes) / (windowBinCount * binDuration).Seconds()
 	peakRate := e.peakRate.addValue(endTime, rate)
-	isSaturated := 100*window.queuedBytes >= saturatedPercent*window.measuredBytes && 3*window.measuredBytes >= window.sizeBytes &&
-		bits.OnesCount64(window.queuedPeers) >= minQueuedPeerCount
+	isSaturated := 100*window.queuedBytes >= saturatedPercent*window.measuredBytes && 3*window.measuredBytes >= window.sizeBytes
 	switch {
-	case isSaturated && rate >= max(minBytesPerSecond, peakRate/2):
+	case isSaturated && rate >= max(minBytesPerSecond, peakRate/2) && e.paths.sharesQueue(endTime):
 		if endTime-e.saturatedAt > episodeGap {
 			e.sampleWeight /= 2
 		}
 		e.sampleWeight = min(e.sampleWeight+1, maxSampleWeight)
 		e.capacity += (rate - e.capacity) / e.sampleWeight
 		e.limit, e.saturatedAt, e.nextRaiseAt, e.gain = e.capacity, endTime, endTime+episodeGap, minGain
-	case 2*window.queuedBytes <= window.measuredBytes && e.limit > 0 && rate >= busyShare*e.limit && endTime >= e.nextRaiseAt:
+	case 100*window.delayedBytes > saturatedPercent*window.measuredBytes: // The windows in which this queue drains must not raise the limit.
+		e.nextRaiseAt = max(e.nextRaiseAt, endTime+episodeGap)
+	case e.limit > 0 && rate >= busyShare*e.limit && endTime >= e.nextRaiseAt:
 		e.limit, e.sampleWeight = e.limit*(1+e.gain), e.sampleWeight/2
 		e.nextRaiseAt, e.gain = endTime+feedbackDelay, min(2*e.gain, 1)
 	}

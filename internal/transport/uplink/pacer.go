@@ -44,7 +44,16 @@ type waiter struct {
 }
 
 // NewPacer returns a pacer without a limit. Only WaitForBytes reads the real clock.
-func NewPacer(now time.Time) *Pacer { return &Pacer{startTime: now} }
+func NewPacer(now time.Time) *Pacer {
+	return &Pacer{startTime: now, estimator: estimator{paths: pathSamples{expiries: map[int]pathExpiry{}}}}
+}
+
+// SetPeerCount sets the size of the network, a third of which cannot lower the rate.
+func (p *Pacer) SetPeerCount(peerCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.estimator.paths.peerCount = peerCount
+}
 
 // RecordDelivery updates the rate.
 func (p *Pacer) RecordDelivery(now time.Time, delivery Delivery) {

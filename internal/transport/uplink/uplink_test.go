@@ -110,6 +110,21 @@ func TestSlowThirdOfThePeersSetsNoLimit(t *testing.T) {
 	})
 }
 
+func TestThirdThatAloneReceivesDataSetsNoLimit(t *testing.T) {
+	for receiverCount, expectsLimit := range map[int]bool{testPeerCount / 3: false, testPeerCount/3 + 1: true} {
+		now := time.Unix(0, 0)
+		pacer := NewPacer(now)
+		pacer.SetPeerCount(testPeerCount)
+		for index := range 5000 {
+			now = now.Add(time.Millisecond)
+			pacer.RecordDelivery(now, Delivery{Peer: index % receiverCount, SizeBytes: 4000, RoundTrip: time.Second / 5, MinRoundTrip: time.Second / 50})
+		}
+		if rate := pacer.GetRate(now); (rate > 0) != expectsLimit {
+			t.Errorf("%d queued paths of %d give the limit %g B/s", receiverCount, testPeerCount, rate)
+		}
+	}
+}
+
 func TestEarliestWaiterPassesTheBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, startTime := NewPacer(time.Now()), time.Now()

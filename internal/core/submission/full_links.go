@@ -1,0 +1,86 @@
+package submission
+
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// SaturatedQueueDelayMs is the queue delay from which a block says that the links can carry no more.
+const SaturatedQueueDelayMs = 400
+
+// journal/full-links.md has the measurements behind these values.
+const (
+	// Blocks may take payloadLinkShare of a link. Parity shards, packet headers, votes and repairs need the rest.
+	payloadLinkShare = 0.45
+	// Above tightLoadShare of that, the duplicates from needless resends could fill the links.
+	tightLoadShare     = 0.25
+	tightTimeoutFactor = 2
+	// A saturated network carries less than the minimum capacity, which is then divided by saturatedCapacityDivisor.
+	saturatedCapacityDivisor = 20
+	// fullLinkLatency is what full links add to the base latency even without a backlog.
+	fullLinkLatency = 2 * time.Second
+	// While producers omit batches, all members together admit drainGain times the service rate.
+	drainGain = 0.6
+	// A member whose own backlog exceeds the window admits minOwnGain of its share.
+	minOwnGain = 0.1
+	// linkMessageCount messages fill a block of GetLinkBlockBytes.
+	linkMessageCount = 8
+	// linkStateHoldTime is how long each state outlasts its cause.
+	linkStateHoldTime = 5 * time.Second
+)
+
+// GetLinkBlockBytes returns the size at which the blocks of all producers fill a link like uplink, or zero if its rate is unknown.
+func GetLinkBlockBytes(network *protocol.Network, epoch *protocol.Epoch, uplink protocol.Uplink) float64 {
+	blockSeconds := network.GetSlotDuration().Seconds() / float64(epoch.Parameters.ProducersPerSlot)
+	return payloadLinkShare * float64(uplink.BytesPerSecond) * blockSeconds
+}
+
+// linkState is what a router knows about the room on the network's links.
+type linkState struct {
+	uplink   protocol.Uplink
+	hasDelay bool // Conditions.HasLinkDelay.
+	// While isTight, a late block is probably queued, so resends wait longer and have no copies.
+	// While isSaturated, honest producers omit batches or are far behind, so admissions follow the measured service rate.
+	isTight, isSaturated bool
+	tightAt, saturatedAt time.Time
+}
+
+// updateLinkState takes the result of getReportedDelay. A saturation lasts as long as the overload that it started.
+func (r *Router) updateLinkState(now time.Time, reportedDelay time.Duration) {
+	links := &r.links
+	if reportedDelay.Milliseconds() >= SaturatedQueueDelayMs || (links.isSaturated && now.Before(r.allowance.LimitedUntil)) {
+		links.saturatedAt, links.tightAt = now, now
+	}
+	links.uplink = protocol.GetUplink(r.config.Peers)
+	linkBlockBytes := GetLinkBlockBytes(r.config.Network, r.epoch, links.uplink)
+	meanBlockBytes := r.getGrownLimits().scaleLimits(r.load.meanShare, wholeShare).SizeBytes
+	if links.hasDelay || (linkBlockBytes > 0 && float64(meanBlockBytes) > tightLoadShare*linkBlockBytes) {
+		links.tightAt = now
+	}
+	links.isTight, links.isSaturated = now.Sub(links.tightAt) < linkStateHoldTime, now.Sub(links.saturatedAt) < linkStateHoldTime
+}
+
+// getLinkMessageShare returns the share of limits that one message should take on tight links. A round waits for the upload
+// of its largest block, so a large member spreads its load over the blocks of the round.
+func (r *Router) getLinkMessageShare(limits BlockLimits) int {
+	linkBlockBytes := GetLinkBlockBytes(r.config.Network, r.epoch, r.links.uplink)
+	if !r.links.isTight || linkBlockBytes == 0 {
+		return wholeShare
+	}
+	sizeBytes := max(linkBlockBytes/linkMessageCount, r.window.admissionRate/r.getBlockRate())
+	return int(sizeBytes) * wholeShare / limits.SizeBytes
+}
+
+// limitToOwnBacklog lowers a member's fair share while its own pending operations would take longer than windowSeconds
+// at that rate. Producers divide a full block equally, so the backlog of a large member does not drain with that of the others.
+func (r *Router) limitToOwnBacklog(costPerSecond, windowSeconds float64) float64 {
+	freeCost := costPerSecond*windowSeconds - r.getPendingCost()
+	return max(minOwnGain*costPerSecond, min(costPerSecond, freeCost/pacingTime.Seconds()))
+}
+
+// isLimitedByLink reports whether block says that its producer's link is full, while this node sees tight links too.
+// Otherwise that producer is slow or Byzantine, and better avoided.
+func (r *Router) isLimitedByLink(block *protocol.Block) bool {
+	return block.QueueDelayMs >= SaturatedQueueDelayMs && r.links.isTight
+}
