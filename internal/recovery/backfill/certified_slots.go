@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,16 +13,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
-const (
-	certificateTimeout = 5 * time.Second
-	// maxUnmarkedSlotCount is the longest distance between two certificates within which an entry's time is not marked as
-	// disputed. A holder that has caught up stores only one certificate per segment of about 512 blocks.
-	maxUnmarkedSlotCount = 1024
-)
+const certificateTimeout = 5 * time.Second
 
-// fetchCertifiedRanges returns, for the first of entries and each of the member in protocol version 1, the part of gap
-// between the two finalizations around it. It returns nil if source does not supply them, and ErrInvalidPage if one is false or refutes a slot.
-func (s *Service) fetchCertifiedRanges(ctx context.Context, source protocol.MemberIndex, gap statestore.Gap, entries []ledger.Entry) (ranges []statestore.Gap, _ error) {
+// checkCertifiedBounds checks the slot of the first of entries, and of each of the member in protocol version 1, against the
+// two finalizations around it. It returns an upper bound of the first slot, zero if source does not supply the finalizations,
+// and ErrInvalidPage if one is false or refutes a slot.
+func (s *Service) checkCertifiedBounds(ctx context.Context, source protocol.MemberIndex, entries []ledger.Entry) (maxFirstSlot protocol.Slot, _ error) {
 	var certificates []*protocol.Certificate
 	var current statestore.Gap
 	untimedCount := s.State.GetLogFormat().UntimedEntryCount
@@ -38,20 +35,19 @@ func (s *Service) fetchCertifiedRanges(ctx context.Context, source protocol.Memb
 			}
 			upperIndex := slices.IndexFunc(certificates, isLater)
 			if upperIndex < 0 {
-				return nil, nil
+				return 0, nil
 			}
 			var err error
 			if current, err = s.verifyRange(certificates[max(0, upperIndex-1) : upperIndex+1]); err != nil {
-				return nil, fmt.Errorf("%w: a certificate around position %d: %w", statestore.ErrInvalidPage, entry.Position, err)
+				return 0, fmt.Errorf("%w: a certificate around position %d: %w", statestore.ErrInvalidPage, entry.Position, err)
 			}
-			current.FirstPosition, current.FirstSlot = max(current.FirstPosition, gap.FirstPosition), max(current.FirstSlot, gap.FirstSlot)
-			ranges = append(ranges, current)
+			maxFirstSlot = cmp.Or(maxFirstSlot, current.EndSlot-1)
 		}
 		if entry.Slot < current.FirstSlot || entry.Slot >= current.EndSlot {
-			return nil, fmt.Errorf("%w: position %d has slot %d, but the certificates give %d to %d", statestore.ErrInvalidPage, entry.Position, entry.Slot, current.FirstSlot, current.EndSlot-1)
+			return 0, fmt.Errorf("%w: position %d has slot %d, but the certificates give %d to %d", statestore.ErrInvalidPage, entry.Position, entry.Slot, current.FirstSlot, current.EndSlot-1)
 		}
 	}
-	return ranges, nil
+	return maxFirstSlot, nil
 }
 
 func (s *Service) fetchCertificates(ctx context.Context, source protocol.MemberIndex, first, end uint64) []*protocol.Certificate {
@@ -74,12 +70,4 @@ func (s *Service) verifyRange(certificates []*protocol.Certificate) (statestore.
 		lower, upper = upper, certificate.Checkpoint
 	}
 	return statestore.Gap{FirstPosition: lower.LedgerSize, EndPosition: upper.LedgerSize, FirstSlot: lower.Slot + 1, EndSlot: upper.Slot + 1}, nil
-}
-
-// fillGapWithinRanges adds page, and marks each of its certified ranges that leaves too much room for a false time.
-func (s *Service) fillGapWithinRanges(page statestore.ProvenPage, certificate *protocol.Certificate, ranges []statestore.Gap) error {
-	maxFirstSlot := ranges[0].EndSlot - 1
-	return s.State.FillGapWithBoundedSlots(page, certificate, maxFirstSlot, slices.DeleteFunc(ranges, func(certified statestore.Gap) bool {
-		return certified.EndSlot-certified.FirstSlot <= maxUnmarkedSlotCount
-	}))
 }

@@ -20,10 +20,10 @@ const (
 	maxSearchInterval = time.Minute
 )
 
-// Run fills the gaps, latest entries first. It returns nil once none is left or ctx ends, or an error of
-// the node's own storage. A gap arises only at an installation, after which the node opens a new Service.
+// Run fills the gaps, latest entries first, and has disputed slots confirmed. It returns nil once neither is left or ctx ends,
+// or an error of the node's own storage. A gap arises only at an installation, after which the node opens a new Service.
 func (s *Service) Run(ctx context.Context) error {
-	for interval := minSearchInterval; s.countMissingEntries() > 0; {
+	for interval := minSearchInterval; s.countMissingEntries() > 0 || len(s.State.GetDisputedRanges()) > 0; {
 		select {
 		case <-ctx.Done():
 			return nil
@@ -32,6 +32,11 @@ func (s *Service) Run(ctx context.Context) error {
 		previousCount := s.countMissingEntries()
 		if err := s.fillGaps(ctx); err != nil {
 			return err
+		}
+		for _, disputed := range s.State.GetDisputedRanges() {
+			if err := s.confirmRange(ctx, disputed); err != nil {
+				return err
+			}
 		}
 		interval = min(2*interval, maxSearchInterval)
 		if count := s.countMissingEntries(); count < previousCount {
@@ -69,11 +74,7 @@ func (s *Service) fillGaps(ctx context.Context) error {
 	previousCount := s.countMissingEntries()
 	s.isRoundDisputed = false
 	for _, gap := range slices.Backward(s.State.GetCoverage().Gaps) {
-		err := s.fillGap(ctx, gap, certificate)
-		if errors.Is(err, statestore.ErrUnknownBalance) {
-			err = s.scanAndFillGap(ctx, gap.FirstPosition, certificate)
-		}
-		if err != nil && !errors.Is(err, statestore.ErrUnknownBalance) {
+		if err := s.fillGap(ctx, gap, certificate); err != nil && !errors.Is(err, statestore.ErrUnknownBalance) {
 			return err
 		}
 	}
@@ -98,31 +99,6 @@ func (s *Service) fillGap(ctx context.Context, gap statestore.Gap, certificate *
 		}
 	}
 	return nil
-}
-
-// scanAndFillGap downloads the gap that starts at firstPosition twice, because its balances follow only from its start.
-func (s *Service) scanAndFillGap(ctx context.Context, firstPosition uint64, certificate *protocol.Certificate) error {
-	gap, _ := s.findGap(firstPosition)
-	remaining, isIncomplete := s.State.GetUnscannedRange(gap)
-	if !isIncomplete {
-		return nil // An earlier gap hides the balances too.
-	}
-	for sources := s.findHolders(ctx, remaining); isIncomplete && len(sources) > 0 && ctx.Err() == nil; remaining, isIncomplete = s.State.GetUnscannedRange(gap) {
-		index := rand.IntN(len(sources))
-		page, err := s.fetchPage(ctx, remaining, sources[index], certificate.Checkpoint.LedgerSize)
-		if err == nil {
-			err = s.State.ScanGapPage(gap, page, certificate)
-		}
-		if errors.Is(err, statestore.ErrInvalidPage) {
-			sources = slices.Delete(sources, index, index+1)
-		} else if err != nil {
-			return err
-		}
-	}
-	if isIncomplete {
-		return nil
-	}
-	return s.fillGap(ctx, gap, certificate)
 }
 
 // findHolders returns the members, with or without a role, that claim the last entry of gap.
@@ -175,20 +151,21 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 	if page.Entries[0].Position < s.State.GetLogFormat().UntimedEntryCount {
 		verdict = s.confirmSlots(ctx, holders, buildRequest(gap, entryCount, 0), page.Entries)
 	}
-	var certifiedRanges []statestore.Gap
+	maxFirstSlot := gap.EndSlot - 1
 	if verdict == slotsUnopposed {
-		if certifiedRanges, err = s.fetchCertifiedRanges(ctx, source, gap, page.Entries); certifiedRanges == nil {
+		var certifiedSlot protocol.Slot
+		if certifiedSlot, err = s.checkCertifiedBounds(ctx, source, page.Entries); certifiedSlot != 0 {
+			maxFirstSlot = certifiedSlot
+		} else {
 			verdict = slotsDisputed
 		}
 	}
 	switch {
 	case err != nil:
-	case verdict == slotsUnopposed:
-		err = s.fillGapWithinRanges(page, certificate, certifiedRanges)
 	case verdict == slotsConfirmed:
 		err = s.State.FillGap(page, certificate)
 	case verdict >= s.getMinVerdict() && ctx.Err() == nil: // The end of ctx makes holders look silent.
-		err = s.State.FillGapWithDisputedSlots(page, certificate)
+		err = s.State.FillGapWithDisputedSlots(page, certificate, maxFirstSlot)
 	case verdict == slotsRefuted:
 		err = fmt.Errorf("%w: more than a third of the signers have other times for its entries", statestore.ErrInvalidPage)
 	default:

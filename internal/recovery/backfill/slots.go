@@ -3,6 +3,8 @@ package backfill
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math/rand/v2"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -15,13 +17,13 @@ type slotVerdict int
 const (
 	// slotsRefuted means that more than a third of the signers have other slots.
 	slotsRefuted slotVerdict = iota
-	// slotsOutvoted means that other slots have more signers, or as many and more holders.
+	// slotsOutvoted means that other slots have more signers, or as many and more members.
 	slotsOutvoted
 	// slotsDisputed means that no other slots have more support, but a holder disagrees or is silent.
 	slotsDisputed
-	// slotsUnopposed means that only one holder has the slots, so that its certificates must bound them.
+	// slotsUnopposed means that only one member has the slots. Its certificates must bound them, and they stay disputed.
 	slotsUnopposed
-	// slotsConfirmed means that more than a third of the signers agree, or else each of several holders.
+	// slotsConfirmed means that more than a third of the signers agree, or else all holders, of several members.
 	slotsConfirmed
 )
 
@@ -33,14 +35,26 @@ const disputeRoundCount = 4
 func (s *Service) getMinVerdict() slotVerdict {
 	switch {
 	case s.disputedRoundCount < disputeRoundCount || s.State.CheckIDCoverage(s.Self) == nil:
-		return slotsConfirmed
+		return slotsUnopposed
 	case s.disputedRoundCount == disputeRoundCount:
 		return slotsDisputed
 	}
 	return slotsOutvoted // The holders with the most support serve no page.
 }
 
-type slotSupport struct{ signerCount, holderCount int }
+type slotSupport struct {
+	signerCount int
+	holders     []protocol.MemberIndex
+}
+
+// countMembers returns the number of members that own nodes, so that a secondary node cannot confirm its primary.
+func (s *Service) countMembers(nodes []protocol.MemberIndex) int {
+	epoch, isOwner := s.Network.GetPeerEpoch(), map[string]bool{}
+	for _, node := range nodes {
+		isOwner[epoch.Members[node].GetOwnerName()] = true
+	}
+	return len(isOwner)
+}
 
 // confirmSlots asks holders for the slots of entries of protocol version 1, which no certificate covers.
 func (s *Service) confirmSlots(ctx context.Context, holders []protocol.MemberIndex, request Request, entries []ledger.Entry) slotVerdict {
@@ -51,7 +65,7 @@ func (s *Service) confirmSlots(ctx context.Context, holders []protocol.MemberInd
 			continue
 		}
 		support := supports[response.SlotHash]
-		if support.holderCount++; epoch.IsSigner(response.from) {
+		if support.holders = append(support.holders, response.from); epoch.IsSigner(response.from) {
 			support.signerCount++
 		}
 		supports[response.SlotHash] = support
@@ -63,15 +77,46 @@ func (s *Service) confirmSlots(ctx context.Context, holders []protocol.MemberInd
 	}
 	own := supports[slotHash]
 	for _, other := range supports {
-		if cmp.Or(cmp.Compare(other.signerCount, own.signerCount), cmp.Compare(other.holderCount, own.holderCount)) > 0 {
+		if cmp.Or(cmp.Compare(other.signerCount, own.signerCount), cmp.Compare(s.countMembers(other.holders), s.countMembers(own.holders))) > 0 {
 			return slotsOutvoted
 		}
 	}
 	switch {
 	case len(supports) != 1 || responseCount < len(holders):
 		return slotsDisputed
-	case own.holderCount == 1:
+	case s.countMembers(own.holders) == 1:
 		return slotsUnopposed
 	}
 	return slotsConfirmed
+}
+
+// confirmRange shortens disputed from its end, page by page, while the holders confirm the stored slots.
+func (s *Service) confirmRange(ctx context.Context, disputed statestore.Gap) error {
+	holders := s.findHolders(ctx, disputed)
+	for s.countMembers(holders) > 1 && disputed.FirstPosition < disputed.EndPosition {
+		// The log root has proven all of the stored entries but their slots, so the page's proof is not checked.
+		page, _ := s.requestPage(ctx, holders[rand.IntN(len(holders))], buildRequest(disputed, maxPageEntryCount, disputed.EndPosition))
+		request := buildRequest(disputed, uint64(len(page.Entries)), 0)
+		if !hasExactPositions(page.Entries, request) || s.confirmSlots(ctx, holders, request, page.Entries) != slotsConfirmed {
+			return nil
+		}
+		var err error
+		if disputed, err = s.State.ConfirmSlots(disputed, request.FirstPosition, page.Entries); errors.Is(err, statestore.ErrSlotMismatch) {
+			s.Logger.Warn("other members refute a disputed time; restore a backup from before the backfill to replace it", "error", err)
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasExactPositions reports whether entries has one entry for each position of request, in order, and is not empty.
+func hasExactPositions(entries []ledger.Entry, request Request) bool {
+	for index, entry := range entries {
+		if entry.Position != request.FirstPosition+uint64(index) {
+			return false
+		}
+	}
+	return len(entries) > 0 && uint64(len(entries)) == request.EndPosition-request.FirstPosition
 }

@@ -14,12 +14,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
-func TestCertificatesBoundTheTimesOfASoleHolder(t *testing.T) {
+func TestTimesOfASoleHolderAreBoundedAndDisputedUntilConfirmed(t *testing.T) {
 	const trueSlot = 4 * testBlockSlots // Of the positions 6 and 7, which are the joiner's.
 	for name, test := range map[string]struct {
-		slot               protocol.Slot
-		alterCertificates  func([]*protocol.Certificate) []*protocol.Certificate
-		hasGap, isDisputed bool
+		slot              protocol.Slot
+		alterCertificates func([]*protocol.Certificate) []*protocol.Certificate
+		hasGap            bool
 	}{
 		"true time":                        {slot: trueSlot},
 		"later time":                       {slot: trueSlot + 1, hasGap: true},
@@ -29,7 +29,12 @@ func TestCertificatesBoundTheTimesOfASoleHolder(t *testing.T) {
 				return certificate.Checkpoint.Slot%(12*testBlockSlots) != 0
 			})
 		}},
-		"only the last certificate": {slot: trueSlot + 1, isDisputed: true, alterCertificates: func(certificates []*protocol.Certificate) []*protocol.Certificate {
+		"earlier time behind a hidden certificate": {slot: trueSlot - 1, alterCertificates: func(certificates []*protocol.Certificate) []*protocol.Certificate {
+			return slices.DeleteFunc(certificates, func(certificate *protocol.Certificate) bool {
+				return certificate.Checkpoint.Slot == trueSlot-testBlockSlots
+			})
+		}},
+		"only the last certificate": {slot: trueSlot + 1, alterCertificates: func(certificates []*protocol.Certificate) []*protocol.Certificate {
 			return certificates[max(0, len(certificates)-1):]
 		}},
 		"forged certificate": {slot: trueSlot + 1, hasGap: true, alterCertificates: func(certificates []*protocol.Certificate) []*protocol.Certificate {
@@ -38,7 +43,7 @@ func TestCertificatesBoundTheTimesOfASoleHolder(t *testing.T) {
 			}
 			return certificates
 		}},
-		"no certificates": {slot: trueSlot + 1, isDisputed: true, alterCertificates: func([]*protocol.Certificate) []*protocol.Certificate { return nil }},
+		"no certificates": {slot: trueSlot + 1, alterCertificates: func([]*protocol.Certificate) []*protocol.Certificate { return nil }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -57,7 +62,15 @@ func TestCertificatesBoundTheTimesOfASoleHolder(t *testing.T) {
 					}
 				})
 				page, err := joiner.State.ReadStatement(statestore.StatementQuery{Account: []byte("usd"), AcceptsDisputedTimes: true})
-				require.Equal(t, []bool{test.hasGap, test.isDisputed}, []bool{statestore.IsPruned(err), page.HasDisputedTimes})
+				require.Equal(t, []bool{test.hasGap, !test.hasGap}, []bool{statestore.IsPruned(err), page.HasDisputedTimes})
+
+				// The first holder is silent, and two others have the true times.
+				runBackfill(t, append([]*testNode{joiner}, signers[:3]...), func(*statestore.ProvenPage) {}, func(response *backfill.Response) {
+					response.SlotHash = protocol.Hash{}
+				})
+				page, err = cluster.restartNode(joiner).State.ReadStatement(statestore.StatementQuery{Account: []byte("usd"), AcceptsDisputedTimes: true})
+				require.NoError(t, err)
+				require.Equal(t, !test.hasGap && test.slot != trueSlot, page.HasDisputedTimes, "only a stored false time stays disputed")
 			})
 		})
 	}

@@ -22,6 +22,8 @@ type GapImport struct {
 	// FilledEntryCount is the number of ledger entries that are no longer in a gap.
 	FilledEntryCount uint64
 	RemainingGaps    []statestore.Gap
+	// DisputedRanges have times that the backup has not confirmed.
+	DisputedRanges []statestore.Gap
 }
 
 // FillGaps adds the member's entries in a backup to the gaps of the stopped node of config, and changes nothing else.
@@ -56,7 +58,7 @@ func FillGaps(ctx context.Context, config Config, archive io.Reader, isAssumedUn
 				previousCount := target.GetCoverage().CountGapEntries()
 				err := target.FillGapsFrom(ctx, source)
 				result.FilledEntryCount += previousCount - target.GetCoverage().CountGapEntries()
-				result.RemainingGaps = target.GetCoverage().Gaps
+				result.RemainingGaps, result.DisputedRanges = target.GetCoverage().Gaps, target.GetDisputedRanges()
 				return err
 			})
 			if !isRestartRequest(addRecoveryStep(err, config.DataDirectory)) {

@@ -19,10 +19,6 @@ import (
 // ErrInvalidPage reports a ProvenPage that fails verification. The store is then unchanged.
 var ErrInvalidPage = errors.New("invalid page")
 
-// ErrUnknownBalance reports a page whose running balances depend on a later gap without stored balances, and do not follow from
-// those before its own gap by ScanGapPage. The member history is then unchanged.
-var ErrUnknownBalance = errors.New("a later gap hides the balance of an account")
-
 // ProvenPage is consecutive entries of all members, with the Merkle nodes that cover every other position
 // of one ledger size. Together they give that ledger's root, so no entry can be altered or omitted.
 type ProvenPage struct {
@@ -131,11 +127,11 @@ func (s *Store) ReadSlotHash(first, end uint64) (protocol.Hash, error) {
 // with their balances and proofs. certificate is that of a head of this store, and page is proven in its
 // ledger. The caller vouches for the entries' slots. One goroutine may call it.
 func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) error {
-	return s.fillGap(page, certificate, func(Gap) (protocol.Slot, []Gap) { return page.Entries[0].Slot, nil })
+	return s.fillGap(page, certificate, func(Gap) (protocol.Slot, bool) { return page.Entries[0].Slot, false })
 }
 
-// fillGap takes from boundSlots an upper bound of the page's first slot, and the ranges whose times are disputed.
-func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boundSlots func(Gap) (protocol.Slot, []Gap)) error {
+// fillGap takes from boundSlots an upper bound of the page's first slot, and whether its slots are disputed.
+func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boundSlots func(Gap) (protocol.Slot, bool)) error {
 	gap, err := findEndedGap(page.Entries, s.GetCoverage().Gaps)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidPage, err)
@@ -154,19 +150,19 @@ func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boun
 			return err
 		}
 	}
-	maxFirstSlot, disputedRanges := boundSlots(gap) // A false slot must not make the earlier pages invalid.
-	for _, disputed := range disputedRanges {
-		if err := s.addDisputedRange(disputed, page.Entries); err != nil {
+	maxFirstSlot, isDisputed := boundSlots(gap) // A false slot must not make the earlier pages invalid.
+	if isDisputed {
+		if err := s.addDisputedRange(gap, page.Entries); err != nil {
 			return err
 		}
 	}
 	return s.addGapEntries(memberhistory.Range{FirstPosition: first, EndPosition: end, FirstSlot: maxFirstSlot}, page.Entries,
-		func(account []byte) (uint64, error) { return s.readBalanceBefore(account, end) })
+		func(account []byte) (memberhistory.RunningBalance, error) { return s.readBalanceBefore(account, end) })
 }
 
 // addGapEntries shortens a gap by covered. entries include all of the member's in it, and their proofs are archived.
 // readBalance returns the balance of an account after covered.
-func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entry, readBalance func(account []byte) (uint64, error)) error {
+func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entry, readBalance func(account []byte) (memberhistory.RunningBalance, error)) error {
 	if err := s.indexDecisions(slices.Values(entries), pebble.Sync); err != nil {
 		return err
 	}
@@ -215,28 +211,14 @@ func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate 
 	return s.commitArchiveStep(writer, certificate)
 }
 
-// readBalanceBefore returns the balance of an own account before the entry at position, which ends a gap, or ErrUnknownBalance.
-func (s *Store) readBalanceBefore(name []byte, position uint64) (uint64, error) {
-	// The history never lags the account table, so it has every posting that this balance includes.
-	account, _, _, err := s.ReadAccount(s.config.Self, name)
-	if err != nil {
-		return 0, err
+// readBalanceBefore returns the balance of an own account before position, which ends a gap. If a later gap hides that
+// balance, the result is relative. In a read-only epoch it is ErrUnknownBalance, because release 0.3.0 must read the history.
+func (s *Store) readBalanceBefore(name []byte, position uint64) (memberhistory.RunningBalance, error) {
+	balance, err := balanceReader{s, name, s.GetCoverage().Gaps}.deriveFromLaterHistory(position)
+	if errors.Is(err, ErrUnknownBalance) && !s.GetHead().Configuration.IsReadOnly() {
+		return memberhistory.RunningBalance{BasePosition: position}, nil
 	}
-	_, next, err := s.history.ReadLines(name, position, position, 0)
-	gaps := s.GetCoverage().Gaps
-	hidingIndex := slices.IndexFunc(gaps, func(gap Gap) bool {
-		return gap.FirstPosition >= position && (next == nil || next.Entry.Position >= gap.FirstPosition)
-	})
-	switch {
-	case err == nil && hidingIndex >= 0:
-		if balances, err := s.readGapBalances(gaps[hidingIndex].FirstPosition); err != nil || balances != nil {
-			return balances[string(name)], err
-		}
-		return s.deriveBalanceForward(name, position)
-	case next != nil:
-		return next.GetBalanceBefore(), nil
-	}
-	return account.Balance, err
+	return balance, err
 }
 
 // findAdmission returns the last checkpoint before the member's admission, or zero for a member since genesis.

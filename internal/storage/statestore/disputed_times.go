@@ -1,7 +1,9 @@
 package statestore
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"slices"
@@ -16,6 +18,9 @@ import (
 // disputedTimesFileName lists the former gaps in which the member has an entry whose slot is unconfirmed.
 const disputedTimesFileName = "disputed-times"
 
+// ErrSlotMismatch reports a stored slot that a confirmation does not support.
+var ErrSlotMismatch = errors.New("a stored slot differs from the confirmed one")
+
 // GetDisputedRanges returns the ranges in which the time of an entry of the member may be wrong. The caller must not modify them.
 func (s *Store) GetDisputedRanges() []Gap { return *s.disputedRanges.Load() }
 
@@ -29,29 +34,63 @@ func (s *Store) loadDisputedRanges() error {
 	return err
 }
 
-// FillGapWithDisputedSlots is FillGap for a page whose slots nobody vouches for. The log root proves all else.
-func (s *Store) FillGapWithDisputedSlots(page ProvenPage, certificate *protocol.Certificate) error {
-	return s.fillGap(page, certificate, func(gap Gap) (protocol.Slot, []Gap) { return gap.EndSlot - 1, []Gap{gap} })
+// FillGapWithDisputedSlots is FillGap for a page whose slots are unconfirmed. Its true first slot is at most maxFirstSlot.
+// The log root proves all else.
+func (s *Store) FillGapWithDisputedSlots(page ProvenPage, certificate *protocol.Certificate, maxFirstSlot protocol.Slot) error {
+	return s.fillGap(page, certificate, func(gap Gap) (protocol.Slot, bool) { return min(maxFirstSlot, gap.EndSlot-1), true })
 }
 
-// FillGapWithBoundedSlots is FillGap for a page whose first slot is at most maxFirstSlot, and whose slots nobody vouches
-// for within disputedRanges.
-func (s *Store) FillGapWithBoundedSlots(page ProvenPage, certificate *protocol.Certificate, maxFirstSlot protocol.Slot, disputedRanges []Gap) error {
-	return s.fillGap(page, certificate, func(gap Gap) (protocol.Slot, []Gap) { return min(maxFirstSlot, gap.EndSlot-1), disputedRanges })
+// ConfirmSlots durably ends disputed, one of GetDisputedRanges, at firstPosition, and returns the rest, which is empty if it has
+// no entry of the member. confirmed is in ledger order and has true slots. If it lacks one of the member's entries from
+// firstPosition on, or has another slot for it, the result is ErrSlotMismatch. Only the goroutine of FillGap may call it.
+func (s *Store) ConfirmSlots(disputed Gap, firstPosition uint64, confirmed []ledger.Entry) (Gap, error) {
+	stored, err := s.history.ReadEntries(firstPosition, disputed.EndPosition, math.MaxInt)
+	if err != nil {
+		return disputed, err
+	}
+	for _, entry := range stored {
+		index, isFound := slices.BinarySearchFunc(confirmed, entry, func(left, right ledger.Entry) int { return cmp.Compare(left.Position, right.Position) })
+		if !isFound || confirmed[index].Slot != entry.Slot {
+			return disputed, fmt.Errorf("%w: position %d has slot %d", ErrSlotMismatch, entry.Position, entry.Slot)
+		}
+	}
+	earlier, err := s.history.ReadEntries(disputed.FirstPosition, firstPosition, 1)
+	if err != nil {
+		return disputed, err
+	}
+	ranges := slices.DeleteFunc(slices.Clone(s.GetDisputedRanges()), func(marked Gap) bool { return marked == disputed })
+	if len(earlier) == 0 {
+		return Gap{}, s.writeDisputedRanges(ranges)
+	}
+	disputed.EndPosition = firstPosition // EndSlot stays, because a false slot of an earlier entry can reach it.
+	return disputed, s.writeDisputedRanges(append(ranges, disputed))
 }
 
-// addDisputedRange durably marks all of gap if entries have one of the member in it, since its true slot can be any in gap.
-func (s *Store) addDisputedRange(gap Gap, entries []ledger.Entry) error {
-	ranges := s.GetDisputedRanges()
-	isMarked := slices.ContainsFunc(ranges, func(marked Gap) bool {
-		return marked.FirstPosition <= gap.FirstPosition && gap.EndPosition <= marked.EndPosition
+func (s *Store) isDisputed(entry ledger.Entry) bool {
+	return slices.ContainsFunc(s.GetDisputedRanges(), func(disputed Gap) bool {
+		return disputed.FirstPosition <= entry.Position && entry.Position < disputed.EndPosition
 	})
-	if isMarked || !slices.ContainsFunc(entries, func(entry ledger.Entry) bool {
-		return gap.FirstPosition <= entry.Position && entry.Position < gap.EndPosition && memberhistory.IsParty(s.config.Self, entry.Operation)
+}
+
+// addDisputedRange durably marks gap up to the member's last entry of protocol version 1 among entries, if gap has one.
+// The mark has all slots of gap, since the true slot of that entry can be any of them.
+func (s *Store) addDisputedRange(gap Gap, entries []ledger.Entry) error {
+	end := min(gap.EndPosition, s.GetLogFormat().UntimedEntryCount)
+	gap.EndPosition = 0
+	for _, entry := range entries {
+		if entry.Position < end && memberhistory.IsParty(s.config.Self, entry.Operation) {
+			gap.EndPosition = entry.Position + 1
+		}
+	}
+	if gap.EndPosition <= gap.FirstPosition || slices.ContainsFunc(s.GetDisputedRanges(), func(marked Gap) bool {
+		return marked.FirstPosition <= gap.FirstPosition && gap.EndPosition <= marked.EndPosition
 	}) {
 		return nil
 	}
-	ranges = append(slices.Clone(ranges), gap)
+	return s.writeDisputedRanges(append(slices.Clone(s.GetDisputedRanges()), gap))
+}
+
+func (s *Store) writeDisputedRanges(ranges []Gap) error {
 	if err := durablefile.ReplaceFrame(s.config.FS, s.getPath(disputedTimesFileName), codec.AppendList(nil, ranges, Gap.appendTo)); err != nil {
 		return err
 	}

@@ -56,9 +56,9 @@ func readBalancesByAccount(reader *codec.Reader) map[string]uint64 {
 }
 
 // readGapBalances returns the member's balances before the gap that starts at position, or nil if they are not stored.
-// Only the goroutine of FillGap calls it.
 func (s *Store) readGapBalances(position uint64) (map[string]uint64, error) {
-	if s.cachedGapBalances == nil || s.cachedGapBalances.position != position {
+	cached := s.cachedGapBalances.Load()
+	if cached == nil || cached.position != position {
 		balances, err := durablefile.DecodeFile(s.config.FS, s.getPath(formatGapBalancesName(position)), readBalancesByAccount)
 		if errors.Is(err, durablefile.ErrCorrupt) {
 			s.config.Logger.Warn("the backfill ignores the stored balances before a gap", "error", err)
@@ -66,9 +66,10 @@ func (s *Store) readGapBalances(position uint64) (map[string]uint64, error) {
 		} else if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return nil, err
 		}
-		s.cachedGapBalances = &gapBalances{position, balances}
+		cached = &gapBalances{position, balances}
+		s.cachedGapBalances.Store(cached)
 	}
-	return s.cachedGapBalances.byAccount, nil
+	return cached.byAccount, nil
 }
 
 // removeGapBalances deletes the stored balances, except those before keptGaps.

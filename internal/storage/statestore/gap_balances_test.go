@@ -50,10 +50,16 @@ func checkBalancesStoredAtAnInstallationLetAnEarlierGapBeFilled(t *testing.T) {
 
 func TestCorruptBalancesBeforeAGapAreIgnored(t *testing.T) {
 	t.Parallel()
+	t.Run(latestVersionName, checkCorruptBalancesBeforeAGapAreIgnored)
+}
+
+func checkCorruptBalancesBeforeAGapAreIgnored(t *testing.T) {
+	t.Parallel()
 	f := newHiddenBalanceFixture(t)
 	path := f.store.getPath(formatGapBalancesName(f.store.GetCoverage().Gaps[1].FirstPosition))
 	require.NoError(t, durablefile.Replace(f.fs, path, func(vfs.File) error { return nil }))
-	require.ErrorIs(t, f.fillFirstGapPartly(t), ErrUnknownBalance)
+	require.NoError(t, f.fillFirstGapPartly(t))
+	comparePartialStore(t, f.chain, f.complete, f.store)
 }
 
 func TestUnauthenticatedBackupKeepsNoBalancesBeforeAGap(t *testing.T) {

@@ -2,10 +2,8 @@ package statestore
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,8 +19,9 @@ const importedPageEntryCount = 1 << 16
 
 // FillGapsFrom fills the parts of the gaps in which source has the member's entries, latest entries first. source is a
 // trusted, disposable store of the same member and ledger. Nothing else may use either. It can return ErrNeedsReopen.
+// It also confirms the disputed slots that source shares.
 func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
-	if err := s.splitGapsForImport(source); err != nil {
+	if err := errors.Join(s.confirmSlotsFrom(source), s.splitGapsForImport(source)); err != nil {
 		return err
 	}
 	if _, isHeld := s.findImportableRange(source); !isHeld {
@@ -49,10 +48,13 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 		if len(entries) > 0 && !isDisputed { // A false slot must not make the earlier pages invalid.
 			covered.FirstSlot = entries[0].Slot
 		}
-		if err := s.addGapEntries(covered, entries, func(account []byte) (uint64, error) {
+		if err := s.addGapEntries(covered, entries, func(account []byte) (memberhistory.RunningBalance, error) {
+			balances := balanceReader{source, account, source.GetCoverage().Gaps}
 			balance, err := s.readBalanceBefore(account, covered.EndPosition)
-			if errors.Is(err, ErrUnknownBalance) {
-				return source.readLastBalance(account, covered.EndPosition)
+			if errors.Is(err, ErrUnknownBalance) || balance.BasePosition != 0 {
+				if imported, err := balances.deriveFromEarlierHistory(covered.EndPosition, balances.resolveLine); !errors.Is(err, ErrUnknownBalance) {
+					return memberhistory.RunningBalance{Balance: imported}, err
+				}
 			}
 			return balance, err
 		}); err != nil {
@@ -62,13 +64,22 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 	return nil
 }
 
-// readLastBalance returns the balance after the last posting to an own account before position.
-func (s *Store) readLastBalance(account []byte, position uint64) (uint64, error) {
-	last, err := s.history.FindLastLine(account, position)
-	if last == nil {
-		return 0, cmp.Or(err, fmt.Errorf("%w: account %q has no posting before position %d", ErrCorrupt, account, position))
+// confirmSlotsFrom shortens each disputed range as far as source has the same slots and does not dispute them.
+func (s *Store) confirmSlotsFrom(source *Store) error {
+	for _, disputed := range s.GetDisputedRanges() {
+		for covered, isHeld := findCoveredGapEnd(source, disputed); isHeld; covered, isHeld = findCoveredGapEnd(source, disputed) {
+			entries, err := source.history.ReadEntries(covered.FirstPosition, covered.EndPosition, importedPageEntryCount)
+			if err == nil {
+				disputed, err = s.ConfirmSlots(disputed, covered.FirstPosition, slices.DeleteFunc(entries, source.isDisputed))
+			}
+			if errors.Is(err, ErrSlotMismatch) {
+				break
+			} else if err != nil {
+				return err
+			}
+		}
 	}
-	return last.Balance, nil
+	return nil
 }
 
 // splitGapsForImport divides each gap in which a range that source holds ends, because a gap shrinks only from its end.

@@ -1,6 +1,7 @@
 package statestore
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -15,7 +16,7 @@ func TestGapsFilledFromABackupKeepItsDisputedTimes(t *testing.T) {
 	f.chain.commitRemainder(t, source)
 	lastGap := source.GetCoverage().Gaps[1]
 	for len(source.GetCoverage().Gaps) == 2 {
-		require.NoError(t, source.FillGapWithDisputedSlots(f.readPage(t, source, 50), source.GetHead().Certificate))
+		require.NoError(t, source.FillGapWithDisputedSlots(f.readPage(t, source, 50), source.GetHead().Certificate, lastGap.EndSlot))
 	}
 	f.fillGaps(t, source)
 	expected := source.GetDisputedRanges()
@@ -26,4 +27,19 @@ func TestGapsFilledFromABackupKeepItsDisputedTimes(t *testing.T) {
 	require.Empty(t, f.store.GetCoverage().Gaps)
 	require.NoError(t, f.store.Close())
 	require.Equal(t, expected, f.chain.openStore(t, f.fs).GetDisputedRanges())
+}
+
+func TestBackupConfirmsDisputedTimesOnlyIfItSharesThem(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	f.fillGaps(t, f.store)
+	head := f.store.GetHead().Checkpoint
+	disputed := []Gap{{EndPosition: head.LedgerSize, EndSlot: head.Slot + 1}}
+	require.NoError(t, errors.Join(f.store.writeDisputedRanges(disputed), f.complete.writeDisputedRanges(disputed)))
+	require.NoError(t, f.store.FillGapsFrom(t.Context(), f.complete))
+	require.Equal(t, disputed, f.store.GetDisputedRanges(), "after a backup that disputes the same times")
+
+	require.NoError(t, f.complete.writeDisputedRanges(nil))
+	require.NoError(t, errors.Join(f.store.FillGapsFrom(t.Context(), f.complete), f.store.Close()))
+	require.Empty(t, f.chain.openStore(t, f.fs).GetDisputedRanges())
 }

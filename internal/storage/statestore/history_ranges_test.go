@@ -282,7 +282,7 @@ func TestPruningContinuesWithinARangeFromBeforeASnapshot(t *testing.T) {
 	comparePartialStore(t, chain, complete, chain.openStore(t, fs))
 }
 
-func TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances(t *testing.T) {
+func TestEarlierGapIsFilledBeforeALaterOne(t *testing.T) {
 	t.Parallel()
 	f := newGapFixture(t)
 	later, certificate := f.store.GetCoverage().Gaps[1], f.store.GetHead().Certificate
@@ -291,11 +291,6 @@ func TestEarlierGapIsFilledUnlessALaterOneHidesItsBalances(t *testing.T) {
 		page, err := f.complete.ReadProvenPage(gap.FirstPosition, gap.EndPosition, certificate.Checkpoint.LedgerSize, math.MaxInt)
 		return errors.Join(err, store.FillGap(page, certificate))
 	}
-	gaps, widened := f.store.GetCoverage().Gaps, later
-	widened.FirstPosition = gaps[0].EndPosition + 1 // No posting between the gaps shows a balance.
-	f.store.updateCoverage(func(next *Coverage) { next.Gaps = []Gap{gaps[0], widened} })
-	require.ErrorIs(t, fillFirstGap(f.store), ErrUnknownBalance)
-	f.store.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
 	require.NoError(t, fillFirstGap(f.store))
 	require.Equal(t, []Gap{later}, f.store.GetCoverage().Gaps)
 	comparePartialStore(t, f.chain, f.complete, f.store)

@@ -77,7 +77,7 @@ func Open(config Config) (*Store, error) { return openWithLimits(config, default
 func openWithLimits(config Config, limits limits) (*Store, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	store := &Store{config: config, limits: limits, blocks: newBlockCache(config.Blocks), captures: make(chan *Capture, 1), gapScans: map[uint64]*gapScan{}}
+	store := &Store{config: config, limits: limits, blocks: newBlockCache(config.Blocks), captures: make(chan *Capture, 1)}
 	store.leaves.readers = make(chan struct{}, maxLeafReaderCount)
 	store.archive.store, store.archive.directoryName = store, archiveDirectory
 	store.decisions.store, store.decisions.directoryName = store, decisionDirectory

@@ -23,7 +23,8 @@ func (s *Store) ListAccounts(firstName string, limit int) (accounts []ledger.Acc
 // ReadOpeningBalances returns the balance before fromSlot of each account that ListAccounts returned with head,
 // or a PrunedError if the history has a gap since then. It reads one record per account.
 func (s *Store) ReadOpeningBalances(accounts []ledger.AccountChange, head Head, fromSlot protocol.Slot) ([]uint64, error) {
-	if _, err := findGapAfter(s.GetCoverage().Gaps, StatementQuery{FromSlot: fromSlot}); err != nil {
+	gaps := s.GetCoverage().Gaps
+	if _, err := findGapAfter(gaps, StatementQuery{FromSlot: fromSlot}); err != nil {
 		return nil, err
 	}
 	from, err := s.findFirstPosition(head, fromSlot)
@@ -33,12 +34,11 @@ func (s *Store) ReadOpeningBalances(accounts []ledger.AccountChange, head Head, 
 	balances := make([]uint64, len(accounts))
 	for index, account := range accounts {
 		_, first, err := s.history.ReadLines(account.Name, from, from, 0)
+		if balances[index] = account.Balance; first != nil {
+			balances[index], err = balanceReader{s, account.Name, gaps}.resolveBalanceBefore(*first)
+		}
 		if err != nil {
 			return nil, err
-		}
-		balances[index] = account.Balance
-		if first != nil {
-			balances[index] = first.GetBalanceBefore()
 		}
 	}
 	return balances, nil

@@ -1,6 +1,7 @@
 package statestore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -85,22 +86,26 @@ func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 		return StatementPage{}, err
 	}
 	page := StatementPage{Currency: account.Currency, Lines: lines, HasDisputedTimes: disputed != nil, Head: head}
+	balances := balanceReader{s, query.Account, gaps}
 	switch {
 	case len(lines) > 0:
-		page.OpeningBalance, page.ClosingBalance = lines[0].GetBalanceBefore(), lines[len(lines)-1].Balance
+		err = balances.makeAbsolute(lines)
+		page.OpeningBalance = lines[0].GetBalanceBefore()
 	case nextGap != nil && (next == nil || next.Entry.Position >= nextGap.FirstPosition):
 		// The balance may have changed in the gap, so it follows only from earlier postings.
-		balance, err := s.findBalanceBefore(query.Account, end, gaps[:slices.Index(gaps, *nextGap)])
-		if errors.Is(err, ErrUnknownBalance) {
-			return StatementPage{}, nextGap.newError()
-		} else if err != nil {
-			return StatementPage{}, err
-		}
-		page.OpeningBalance, page.ClosingBalance = balance, balance
+		page.OpeningBalance, err = balances.deriveFromEarlierHistory(end, balances.resolveLine)
 	case next != nil:
-		page.OpeningBalance, page.ClosingBalance = next.GetBalanceBefore(), next.GetBalanceBefore()
+		page.OpeningBalance, err = balances.resolveBalanceBefore(*next)
 	default: // Nothing changed the balance from the start of the page up to the head.
-		page.OpeningBalance, page.ClosingBalance = account.Balance, account.Balance
+		page.OpeningBalance = account.Balance
+	}
+	if errors.Is(err, ErrUnknownBalance) {
+		return StatementPage{}, cmp.Or(nextGap, &gaps[len(gaps)-1]).newError()
+	} else if err != nil {
+		return StatementPage{}, err
+	}
+	if page.ClosingBalance = page.OpeningBalance; len(lines) > 0 {
+		page.ClosingBalance = lines[len(lines)-1].Balance
 	}
 	if next != nil && next.Entry.Position < end {
 		page.HasMore, page.NextCursor = true, next.Entry.Position

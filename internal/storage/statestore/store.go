@@ -109,8 +109,7 @@ type Store struct {
 	coverage          atomic.Pointer[Coverage]
 	coverageMutex     sync.Mutex // Serializes updateCoverage.
 	disputedRanges    atomic.Pointer[[]Gap]
-	gapScans          map[uint64]*gapScan // By the gap's first position.
-	cachedGapBalances *gapBalances
+	cachedGapBalances atomic.Pointer[gapBalances]
 	openingBalances   atomic.Pointer[map[string]uint64] // The result of readOwnOpeningBalances, or nil until it is needed.
 	captures          chan *Capture
 	isCapturing       atomic.Bool

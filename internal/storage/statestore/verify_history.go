@@ -194,17 +194,26 @@ func (s *Store) verifyStatement(account ledger.AccountChange, balance uint64) er
 		}
 		return nil
 	}
-	for {
-		lines, _, err := s.history.ReadLines(account.Name, from, end, verifiedPageEntryCount)
+	for cursor := uint64(0); ; {
+		lines, _, err := s.history.ReadLines(account.Name, cursor, end, verifiedPageEntryCount)
 		if err != nil {
 			return err
 		}
 		if len(lines) == 0 {
 			return checkBalance(account.Balance, end)
 		}
+		cursor = lines[len(lines)-1].Entry.Position + 1
 		for _, line := range lines {
 			if !slices.ContainsFunc(line.Entry.GetPostings(), func(posting ledger.Posting) bool { return reflect.DeepEqual(posting, line.Posting) }) {
 				return fmt.Errorf("account %s has a posting that the entry at position %d lacks", account.Name, line.Entry.Position)
+			}
+			if line.BasePosition != 0 {
+				// Only a backfill stores a relative balance, and MarkPrunedHistoryUnverified has it compare that again.
+				if held, _ := s.GetCoverage().selectRange(line.Entry.Position, Head{}); line.Entry.Position >= held.FirstPosition {
+					return fmt.Errorf("account %s has a relative balance at position %d, which is not pruned", account.Name, line.Entry.Position)
+				}
+				balance += line.Balance - line.GetBalanceBefore()
+				continue
 			}
 			if err := checkBalance(line.GetBalanceBefore(), line.Entry.Position); err != nil {
 				return err

@@ -21,8 +21,8 @@ func (h *History) SkipGap(endPosition uint64) error {
 // where a gap does. readBalance returns the balance of an account after it. A crash leaves a suffix of it.
 //
 // After ResetBackfill, the history may have entries in that range. If those differ, it returns ErrNeedsRepair.
-func (h *History) Backfill(covered Range, entries []ledger.Entry, readBalance func(account []byte) (uint64, error)) error {
-	items, err := h.buildItems(slices.Values(entries), map[string]*uint64{}, readBalance)
+func (h *History) Backfill(covered Range, entries []ledger.Entry, readBalance func(account []byte) (RunningBalance, error)) error {
+	items, err := h.buildItems(slices.Values(entries), map[string]*RunningBalance{}, readBalance)
 	if err != nil {
 		return err
 	}

@@ -18,10 +18,24 @@ const (
 
 // Line is one posting of a statement.
 type Line struct {
-	Entry   ledger.Entry
-	Posting ledger.Posting
-	Balance uint64 // After the posting.
+	Entry          ledger.Entry
+	Posting        ledger.Posting
+	RunningBalance // After the posting.
 }
+
+// RunningBalance is the balance of an account at one position.
+type RunningBalance struct {
+	Balance uint64
+	// BasePosition is zero unless a gap hid the balance from the backfill. Balance is then relative: it is the difference,
+	// modulo 2^64, from the balance before BasePosition, which is a later position.
+	BasePosition uint64
+}
+
+// The flags of an encoded Line. Disk format 4 added relativeFlag.
+const (
+	debitFlag = 1 << iota
+	relativeFlag
+)
 
 // GetBalanceBefore returns the balance of the account before the posting.
 func (l *Line) GetBalanceBefore() uint64 {
@@ -75,7 +89,12 @@ func (r *record) appendTo(buffer []byte) []byte {
 func (i item) appendTo(buffer []byte) []byte {
 	return codec.AppendList(AppendEntry(i.Entry, buffer), i.lines, func(line Line, buffer []byte) []byte {
 		buffer = append(codec.AppendBytes(buffer, line.Posting.Account), line.Posting.Currency[:]...)
-		return codec.AppendUint(codec.AppendBool(codec.AppendUint(buffer, line.Posting.Amount), line.Posting.IsDebit), line.Balance)
+		buffer = codec.AppendBool(codec.AppendUint(buffer, line.Posting.Amount), line.Posting.IsDebit)
+		if line.BasePosition != 0 {
+			buffer[len(buffer)-1] |= relativeFlag
+			buffer = codec.AppendUint(buffer, line.BasePosition)
+		}
+		return codec.AppendUint(buffer, line.Balance)
 	})
 }
 
@@ -116,8 +135,16 @@ func readRecord(reader *codec.Reader) *record {
 		return item{entry, codec.ReadList(reader, "posting count", math.MaxInt, func(reader *codec.Reader) Line {
 			posting := ledger.Posting{Member: header.member, Account: reader.ReadBytes("account name", protocol.MaxAccountNameBytes)}
 			reader.ReadInto(posting.Currency[:])
-			posting.Amount, posting.IsDebit = reader.ReadUint("amount"), reader.ReadBool("debit flag")
-			return Line{entry, posting, reader.ReadUint("balance")}
+			line := Line{Entry: entry, Posting: posting}
+			line.Posting.Amount = reader.ReadUint("amount")
+			flags := reader.ReadBounded("line flags", debitFlag|relativeFlag)
+			if flags&relativeFlag != 0 {
+				if line.BasePosition = reader.ReadUint("base position"); line.BasePosition <= entry.Position {
+					reader.Fail("base position %d does not follow position %d", line.BasePosition, entry.Position)
+				}
+			}
+			line.Posting.IsDebit, line.Balance = flags&debitFlag != 0, reader.ReadUint("balance")
+			return line
 		})}
 	})}
 }

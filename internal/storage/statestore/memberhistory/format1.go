@@ -119,7 +119,7 @@ func (h *History) readFormat1Item(database *pebbledb.DB, iterator *pebbledb.Iter
 		if err != nil {
 			return result, err
 		}
-		result.lines = append(result.lines, Line{result.Entry, posting, balance})
+		result.lines = append(result.lines, Line{result.Entry, posting, RunningBalance{Balance: balance}})
 	}
 	return result, nil
 }

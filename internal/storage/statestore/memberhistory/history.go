@@ -170,8 +170,8 @@ func (h *History) GetStallCount() uint64 { return h.index.GetStallCount() }
 // Add appends the member's part of the next chain block: its entries, the accounts that they post to
 // and the ledger size after them. It skips the positions that the history covers.
 func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountChange, ledgerSize uint64) error {
-	items, err := h.buildItems(entries, h.collectBalances(accounts), func(account []byte) (uint64, error) {
-		return 0, fmt.Errorf("an entry before position %d posts to account %q, which is not among the given accounts", ledgerSize, account)
+	items, err := h.buildItems(entries, h.collectBalances(accounts), func(account []byte) (RunningBalance, error) {
+		return RunningBalance{}, fmt.Errorf("an entry before position %d posts to account %q, which is not among the given accounts", ledgerSize, account)
 	})
 	if err != nil {
 		return err
@@ -180,7 +180,7 @@ func (h *History) Add(entries iter.Seq[ledger.Entry], accounts []ledger.AccountC
 }
 
 // collectBalances copies the balances of the member's accounts, with one allocation for all names and one for all values.
-func (h *History) collectBalances(accounts []ledger.AccountChange) map[string]*uint64 {
+func (h *History) collectBalances(accounts []ledger.AccountChange) map[string]*RunningBalance {
 	var changes []*ledger.AccountChange
 	var names strings.Builder
 	for index := range accounts {
@@ -189,9 +189,9 @@ func (h *History) collectBalances(accounts []ledger.AccountChange) map[string]*u
 			names.Write(change.Name)
 		}
 	}
-	balances, values, remainingNames := make(map[string]*uint64, len(changes)), make([]uint64, len(changes)), names.String()
+	balances, values, remainingNames := make(map[string]*RunningBalance, len(changes)), make([]RunningBalance, len(changes)), names.String()
 	for index, change := range changes {
-		values[index] = change.Balance
+		values[index].Balance = change.Balance
 		balances[remainingNames[:len(change.Name)]], remainingNames = &values[index], remainingNames[len(change.Name):]
 	}
 	return balances
@@ -253,7 +253,7 @@ func (h *History) appendRecordLocked(next *record, references []string, recordTy
 
 // buildItems selects the member's entries, and derives the running balances backward from those after the
 // last entry. readBalance supplies each that balances lacks.
-func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string]*uint64, readBalance func(account []byte) (uint64, error)) (items []item, _ error) {
+func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string]*RunningBalance, readBalance func(account []byte) (RunningBalance, error)) (items []item, _ error) {
 	items = make([]item, 0, 2*len(balances)) // An estimate, since busy accounts have several entries.
 	for entry := range entries {
 		if IsParty(h.config.Member, entry.Operation) {
@@ -279,7 +279,7 @@ func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string
 				balances[string(posting.Account)] = balance
 			}
 			line := Line{current.Entry, posting, *balance}
-			lines, *balance = append(lines, line), line.GetBalanceBefore()
+			lines, balance.Balance = append(lines, line), line.GetBalanceBefore()
 		}
 		current.lines = lines[lineOffset:]
 		slices.Reverse(current.lines)

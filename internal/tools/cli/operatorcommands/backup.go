@@ -144,6 +144,9 @@ func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string,
 	if err != nil {
 		return err
 	}
+	for _, disputed := range result.DisputedRanges {
+		command.PrintErrf("The times of the positions %d to %d stay disputed.\n", disputed.FirstPosition, disputed.EndPosition-1)
+	}
 	if count := len(result.RemainingGaps); count > 0 {
 		last := result.RemainingGaps[count-1]
 		cause := fmt.Sprintf("it ends at ledger size %d or has a gap there", result.BackupLedgerSize)
