@@ -55,3 +55,4 @@ Both runs had seven signers, on one machine that was overloaded by other work.
 - `mixed-faults-activation` now has secondary nodes. In the first of two runs, the nodes refused the proposal because a signer that had lost its disk 28 s earlier did not
   count as voting yet. In the second, that signer voted again 7 s before the proposal, and the activation took 2.7 s. A recovery can wait 15 s for a view change, which
   is the likely cause; the first run's logs were not kept. The schedule is unchanged.
+  The scenario has not passed yet: both runs that reached version 4 had violations, while that version's rules and their checks were still changing.
