@@ -192,7 +192,7 @@ type eventStream struct {
 func (s *eventStream) deliverEvent(event Event) bool {
 	if key := (operationKey{event.Debtor, event.ID}); event.Event == EventTentative {
 		s.tentative[key] = event
-	} else if event.Event != EventExpiry {
+	} else if event.Event != EventExpiry || event.Position != nil {
 		delete(s.tentative, key)
 	}
 	s.client.ledgerSize.recordOperation(&event.Operation)

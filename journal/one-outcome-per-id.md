@@ -43,3 +43,9 @@ lists its own rejected attempt, without a `retry_id`.
 
 `check-promises` lost four exemptions: a tentative retry beside its rejection, a cancelled extension, a 404 after a marker of version 1, and an omitted expiry event. Its
 new promise `one-outcome` compares every terminal state of an ID from responses, events, pages and receipts. `TestOutboxFollowsTheLifeCycleModel` now requires that each response equals the ID's only entry.
+
+The first run of `mixed-faults` (7 members, 200 transfers/s in bulk, 304,931 responses) kept `one-outcome` in 521,480 checks. It violated two other promises:
+
+- `tentative`: an expired entry had a final event but no tentative one. The node now sends both.
+- `acknowledged`: 11 transfers never got an outcome. Another member's node had acknowledged their batch, and its payment key was then revoked. That node can neither
+  record the expiry nor [forward the batch](expiry-as-outcome.md). The check is unchanged.

@@ -54,6 +54,8 @@ func (c *checker) hasCause(item *response) bool {
 		member := c.memberIndexes[item.request.getDebtor()]
 		rotationSize := c.rotationSizes[member]
 		return c.isAfterKeyChange(item.origin, member) && (item.hasRetiringKey || rotationSize == 0 || c.getKnownSize(item.origin) < rotationSize)
+	case item.hasCode(client.CodeOutdatedSignature):
+		return item.hasRetiringKey && c.isAfterKeyChange(item.origin, c.memberIndexes[item.request.getDebtor()])
 	case item.hasCode(client.CodeUnauthenticated):
 		return item.secret != "" // checkTokens requires a cause.
 	case item.problem.Field == "retry_of":

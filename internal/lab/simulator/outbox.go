@@ -168,7 +168,7 @@ type outboxStore struct {
 }
 
 func (s outboxStore) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error) {
-	resolution := ledger.IDResolution{Key: key}
+	resolution := ledger.IDResolution{Key: key, IsPermanent: s.GetHead().Configuration.IsVersion4()}
 	for _, entryKey := range []protocol.OperationKey{key, key.ToggleExpiryMarker()} {
 		if entry, isFound := s.process.checker.entries[entryKey]; isFound && entry.Position < s.GetHead().Checkpoint.LedgerSize {
 			resolution.AddEntry(entry)

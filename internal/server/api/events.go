@@ -208,8 +208,7 @@ func (e *eventStream) sendReversals(ctx context.Context, head statestore.Head, c
 func (e *eventStream) sendTentativeEntries(ctx context.Context, eventType client.EventType, diff *ledger.Diff) {
 	var entries []ledger.Entry
 	for entry := range diff.GetEntries() {
-		isExpiry := entry.Operation.Kind == protocol.KindExpiryMarker || entry.Outcome == protocol.OutcomeExpiredEntry
-		if !isExpiry && memberevent.InvolvesMember(entry.Operation, e.member) {
+		if entry.Operation.Kind != protocol.KindExpiryMarker && memberevent.IsEvent(entry, e.member) {
 			entries = append(entries, entry)
 		}
 	}

@@ -39,7 +39,7 @@ func TestOtherNodeOfTheMemberWaitsForAnAcknowledgedRetry(t *testing.T) {
 		require.NoError(t, err)
 		_, err = accepting.GetTransfer(t.Context(), "member-000", transfer.ID, client.Options{Wait: true})
 		require.NoError(t, err)
-		transfer.Amount, transfer.RetryOf = "1.00", rejection.Position
+		transfer.Amount, transfer.ID = "1.00", rejection.RetryID
 		_, err = accepting.SubmitTransfer(t.Context(), transfer, client.Options{})
 		require.NoError(t, err)
 		actual, err := other.GetTransfer(t.Context(), "member-000", transfer.ID, client.Options{Wait: true})

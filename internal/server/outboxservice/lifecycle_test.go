@@ -89,6 +89,7 @@ var requestKinds = [][]string{
 	{"resend", "look-up", "plain if expired"},
 	{"plain", "look-up", "repeat", "explicit", "signed", "resend"},
 	{"plain", "look-up", "retry"},
+	{"plain", "look-up", "resend", "cancel"},
 }
 
 func (r *lifeCycleRun) sendRequest(number int) {

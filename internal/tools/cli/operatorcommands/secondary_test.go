@@ -174,7 +174,7 @@ func TestSecondaryNodeIsRegisteredPromotedAndRemoved(t *testing.T) {
 	checkExpiryWithoutPaymentKey(t, nodes[3].directory, nodes[1])
 }
 
-// checkRetries requires that both nodes share the chain of one ID's attempts.
+// checkRetries requires that both nodes share the retry IDs of one payment.
 func checkRetries(t *testing.T, primary, secondary *runningNode) {
 	transfer := client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Currency: "USD"}
 	for _, attempt := range []struct {
@@ -188,10 +188,10 @@ func checkRetries(t *testing.T, primary, secondary *runningNode) {
 		devnettest.RequireNoError(t, err)
 		second, err := secondary.SubmitTransfer(t.Context(), transfer, client.Options{Wait: true})
 		devnettest.RequireNoError(t, err)
-		if first.Status != attempt.expectedStatus || *first.Position != *second.Position || (transfer.RetryOf != nil && *first.Position <= *transfer.RetryOf) {
+		if first.Status != attempt.expectedStatus || *first.Position != *second.Position || first.RetryID != second.RetryID {
 			t.Fatalf("states %+v and %+v, expected one new position with the status %s", first, second, attempt.expectedStatus)
 		}
-		transfer.RetryOf = first.Position
+		transfer.ID = first.RetryID
 	}
 }
 
