@@ -43,5 +43,9 @@ Older entries are the signer's responsibility:
 Without a registered payment key, an attempt stays `pending`: nothing else tells the member from a thief. The attempts of a removed member, and actions under a replaced administration key,
 can get no entry. The node stores their expiry itself, and sends no event.
 
+A client's batch at another member's node gets no outcome after a change of the payment key, until the client signs it again. Release 0.3.0 finished it, and `mixed-faults` shows the
+difference. To the debtor, that node's copy looks the same as one that a thief signed later, which was `revoked-key-expires-future-id`. Nor can that node report `expired`, since the new key can still pay
+the ID. It responds with 409 instead. The first version forgot the attempt at that point, so a look-up went from `pending` to 404; the node now stores it.
+
 A transfer that only a replaced node holds cannot be finished after a change of the payment key, because a thief has all of that node's keys. That node now responds with 503 and names
 the repeat at another node. It learns of its replacement from the handoff. After 7 days no handoff is accepted, so a node of a member with several also does so once its checkpoint is older than the maximum lifetime.

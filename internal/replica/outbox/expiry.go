@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
@@ -125,10 +126,34 @@ func (m *Machine) needsNewSignature(batch *protocol.Batch) bool {
 	return m.final.Configuration.IsVersion4() || m.getFinalTimeMs() >= ledger.GetLateDeadlineMs(m.config.Network, batch.Reference)
 }
 
-// replacesBatch reports whether batch, which may be nil, holds operation under the key that has replaced that of pending.
+// needsConfirmation reports whether an expiry that the node stored is an outcome only with an entry or a marker. In protocol
+// versions 1 and 2, a node stored its own member's expiries only as outcomes.
+func (m *Machine) needsConfirmation(expired State) bool {
+	operation := expired.Operation
+	if !needsMarker(operation.Kind) || m.isRemoved(operation.Member) {
+		return false
+	}
+	number := sort.Search(int(m.final.Configuration.Number), func(number int) bool {
+		return expired.Slot <= m.config.Store.GetEpochEndSlot(uint32(number))
+	})
+	epoch, err := m.config.Network.GetEpoch(uint32(number))
+	return operation.Member != m.config.Self || err != nil || epoch.IsVersion3()
+}
+
+// isUnconfirmedExpiry reports whether state only records that the node has given up a client's batch. Its ID is still unused.
+func (m *Machine) isUnconfirmedExpiry(state State, entries *idEntries) bool {
+	return state.Status == StatusExpired && !state.HasPosition() && m.needsConfirmation(state) &&
+		!m.collectFacts(state.Operation, state, entries, false).hasMarker
+}
+
+// replacesBatch reports whether batch, which may be nil, holds the operation of pending with a signature that outlasts that of
+// pending: under the next key, or after the expiry with a later reference.
 func (m *Machine) replacesBatch(batch *protocol.Batch, operation *protocol.Operation, pending *record) bool {
-	return batch != nil && pending != nil && pending.batch != nil && pending.batch.Key != batch.Key && pending.operation.Hash == operation.Hash &&
-		!pending.isEnding && submission.HasAuthorityAt(m.final.Configuration, batch, m.getFinalTimeMs())
+	if batch == nil || pending == nil || pending.batch == nil || pending.isEnding || pending.operation.Hash != operation.Hash {
+		return false
+	}
+	isNewer := batch.Key != pending.batch.Key || (m.isPassed(operation) && batch.Reference.Slot > pending.batch.Reference.Slot)
+	return isNewer && submission.HasAuthorityAt(m.final.Configuration, batch, m.getFinalTimeMs())
 }
 
 // handleMarker makes the next sweep check the attempt whose marker is final.

@@ -40,7 +40,6 @@ func (m *Machine) collectFacts(operation *protocol.Operation, stored State, entr
 	}
 	isOwn := operation.Member == m.config.Self
 	facts.hasHistoryGap = isOwn && hasHistoryGap && !m.isDatedAfterGap(entries) && m.canExecuteTwice(operation, entries)
-	facts.requiresMarker = !isOwn && !m.isRemoved(operation.Member)
 	// A colliding entry takes the place of the marker, which would be a duplicate or would replace that entry.
 	facts.hasMarker = entries.getLastMarker() > cmp.Or(stored.Operation, operation).GetPredecessor() ||
 		facts.hasCollision || (entries.Collision.Operation != nil && stored.Status == StatusExpired)
@@ -102,7 +101,8 @@ func (m *Machine) classifyRequest(operation *protocol.Operation, isSigned bool) 
 		return Result{Err: fmt.Errorf("%w: %w", ErrInterrupted, err)}, false
 	case operation.Kind == protocol.KindCancellation && !entries.IsPermanent:
 		err = ErrAwaitsVersion4
-	case operation.GetPredecessor() != protocol.NoPredecessor || (stored.Operation != nil && !replacesAttempt(operation, stored)):
+	case operation.GetPredecessor() != protocol.NoPredecessor ||
+		(stored.Operation != nil && !replacesAttempt(operation, stored) && !m.isUnconfirmedExpiry(stored.State, &entries)):
 		if !entries.IsConsumed() {
 			stored = m.addTentativeState(chain, key, stored)
 		}

@@ -6,8 +6,6 @@ package outbox
 type idFacts struct {
 	// hasMarker is set if the ledger records that an attempt expired, which outlasts a lost disk.
 	hasMarker bool
-	// requiresMarker is set for another member's attempt, whose expiry release 0.3.0 also stored when no marker came.
-	requiresMarker bool
 	// hasCollision is set if the ID is in use as that of another ID's marker, or its marker's ID as that of an operation.
 	hasCollision bool
 	// isCurrent is clear if the ledger may have entries beyond the node's checkpoint.

@@ -258,7 +258,7 @@ func (m *Machine) restoreRecord(logged *record) *record {
 		return nil
 	}
 	expired, isFound, err := m.findExpiry(operation.GetKey())
-	if err != nil || (isFound && !isLaterAttempt(operation, expired.Operation)) {
+	if err != nil || (isFound && !isLaterAttempt(operation, expired.Operation) && !m.needsConfirmation(expired)) {
 		return nil
 	}
 	if !m.isLedgerAuthentic() {

@@ -85,8 +85,8 @@ func (m *Machine) checkReport(result Result, entries *idEntries, hasHistoryGap b
 		switch facts := m.collectFacts(result.Operation, result.State, entries, hasHistoryGap); {
 		case facts.hasHistoryGap:
 			err = ErrHistoryGap
-		case result.Status == StatusExpired && facts.requiresMarker && !facts.hasMarker:
-			err = cmp.Or(err, ErrUnconfirmedExpiry)
+		case m.isUnconfirmedExpiry(result.State, entries):
+			err = cmp.Or(err, ErrOutdatedSignature)
 		}
 	}
 	if err != nil {

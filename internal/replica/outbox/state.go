@@ -20,9 +20,6 @@ var (
 	ErrInvalidExpiry = errors.New("invalid expiry")
 	// ErrIDAhead reports a dated ID whose time is beyond the maximum lifetime.
 	ErrIDAhead = errors.New("the ID's time is in the future")
-	// ErrOutdatedSignature reports an expired operation of a client's batch whose key is replaced, or whose reference is too old.
-	ErrOutdatedSignature = errors.New("the batch can no longer pay, and its key or reference block is too old to record that; " +
-		"sign the operation again with the same id and expires_at to get its outcome")
 	// ErrInvalidPredecessor reports a retry under the ID of the unpaid attempt, as releases up to 0.3.0 made it.
 	ErrInvalidPredecessor = errors.New("an ID has one outcome, so this request can never pay; look the ID up, and send the retry under its retry_id without retry_of")
 	// ErrIDCollision reports an ID that differs from another operation's ID by the mask of the expiry markers.
@@ -49,8 +46,9 @@ var (
 	ErrAnnounced = fmt.Errorf("%w: one attempt expired or lacked funds, but another node of this member has accepted a later one, which may still pay", ErrUndetermined)
 	// ErrHistoryGap is the ErrUndetermined of an ID that may be in history which the node lacks.
 	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status; a new UUID of version 7 needs no such history", ErrUndetermined)
-	// ErrUnconfirmedExpiry is the ErrUndetermined of another member's attempt without an expiry marker.
-	ErrUnconfirmedExpiry = fmt.Errorf("%w: the attempt can no longer execute, but the debtor's node has not confirmed that; send the batch to that node", ErrUndetermined)
+	// ErrOutdatedSignature is the ErrUndetermined of an expired operation whose batch has a replaced key or too old a reference.
+	ErrOutdatedSignature = fmt.Errorf("%w: the batch can no longer pay, and its key or reference block is too old to record that; "+
+		"sign the operation again with the same id and expires_at to get its outcome", ErrUndetermined)
 	// ErrAwaitsVersion4 is the ErrUndetermined of a retry or a cancellation before the activation of protocol version 4.
 	ErrAwaitsVersion4 = fmt.Errorf("%w: retries and cancellations need protocol version 4; repeat the request once the members have activated it", ErrUndetermined)
 	// ErrExpiryAhead is the ErrUndetermined of an expiry that a node with a later checkpoint may have accepted.

@@ -123,10 +123,8 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool, late *lateWor
 	case facts.hasMarker, m.isRemoved(operation.Member), isDatedAhead:
 		return writeExpiry, nil
 	case m.requestExpiry(pending, late):
-	case !needsMarker(operation.Kind):
+	case !needsMarker(operation.Kind), m.needsNewSignature(pending.batch):
 		return writeExpiry, nil
-	case m.needsNewSignature(pending.batch):
-		m.endRecord(pending, Result{Err: fmt.Errorf("id %s: %w", operation.ID, ErrOutdatedSignature)})
 	}
 	return writeNothing, nil
 }

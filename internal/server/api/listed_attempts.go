@@ -85,7 +85,7 @@ func (l *transferListing) addHistoryEntry(entry ledger.Entry, cache idStates) (e
 		}
 	}
 	row, hasRow, err := l.resolveRow(entry, cache)
-	if errors.Is(err, outbox.ErrAnnounced) || errors.Is(err, outbox.ErrUnconfirmedExpiry) { // A later attempt follows it.
+	if errors.Is(err, outbox.ErrAnnounced) || errors.Is(err, outbox.ErrOutdatedSignature) { // A later attempt follows it.
 		return nil
 	}
 	if errors.Is(err, outbox.ErrNotCurrent) {

@@ -368,7 +368,7 @@ func (l *transferListing) examineAttempt(attempt *protocol.Operation, isListed f
 	}
 	state, isFound, err := l.Submissions.GetState(attempt.GetKey())
 	switch {
-	case errors.Is(err, outbox.ErrAnnounced): // A later attempt follows it.
+	case errors.Is(err, outbox.ErrAnnounced), errors.Is(err, outbox.ErrOutdatedSignature): // It is neither pending nor an outcome.
 		return nil
 	case errors.Is(err, outbox.ErrNodeRemoved), errors.Is(err, outbox.ErrNodeIsolated): // The operator needs these to repeat them at another node.
 		state, isFound, err = outbox.State{Operation: attempt}, true, nil

@@ -2,6 +2,7 @@ package outboxservice
 
 import (
 	"cmp"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,17 +82,37 @@ func (f *fixture) signAtHead(signer protocol.Signer, operations ...protocol.Oper
 	return batch
 }
 
-func TestForeignBatchNeedsANewSignatureAfterHalfTheWindow(t *testing.T) {
-	f := newFixture(t)
-	transfer := protocoltest.NewTransfer(1, 2, 1, 5, f.getExpiryMs(10))
+func TestBatchThatCanGetNoEntryNeedsANewSignature(t *testing.T) {
+	for _, self := range []protocol.MemberIndex{0, 1} {
+		for _, isRotated := range []bool{false, true} {
+			t.Run(fmt.Sprintf("node_%d/rotated_%t", self, isRotated), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) { checkBatchNeedsANewSignature(t, self, isRotated) })
+			})
+		}
+	}
+}
+
+func checkBatchNeedsANewSignature(t *testing.T, self protocol.MemberIndex, isRotated bool) {
+	f := newFixture(t, func(config *Config) { config.Self, config.PaymentSigner = self, nil })
+	transfer, signer := newTransfer(1, 5, f.getExpiryMs(10)), protocoltest.GetSigner(0, "payment")
 	results := f.submitSigned(transfer)
-	f.commitBatches(f.countHalfWindowSlots())
+	if isRotated {
+		signer = protocoltest.GetSigner(0, "rotated payment")
+		f.commitPaymentKey(signer.GetPublicKey())
+	} else {
+		f.commitBatches(f.countHalfWindowSlots())
+	}
 	requireResults(t, append(f.waitForResults(results), f.submitSigned(transfer)...), outbox.ErrOutdatedSignature, outbox.ErrOutdatedSignature)
+	f.restartAfterPowerLoss()
+	requireResults(t, f.lookUpOperation(transfer), outbox.ErrOutdatedSignature)
 	f.requireEmpty()
-	signedAgain := f.signAtHead(protocoltest.GetSigner(2, "payment"), transfer)
-	results = f.SubmitBatch(t.Context(), signedAgain, outbox.SubmitOptions{})
+
+	signedAgain := f.signAtHead(signer, transfer)
+	requireResults(t, f.SubmitBatch(t.Context(), signedAgain, outbox.SubmitOptions{}), outbox.StatusPending)
+	f.restartAfterPowerLoss()
+	requireResults(t, f.lookUpOperation(transfer), outbox.StatusPending)
 	f.commitBatches(1, signedAgain)
-	requireResults(t, f.waitForResults(results), outbox.StatusExpired)
+	requireResults(t, f.lookUpOperation(transfer), outbox.StatusExpired)
 }
 
 // A replay of such a batch would give the paid ID an expired entry, once its payment has left the duplicate window.
