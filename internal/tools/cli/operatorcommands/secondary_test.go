@@ -229,14 +229,15 @@ func checkExpiryWithoutPaymentKey(t *testing.T, directory string, other *running
 		devnettest.RequireNoError(t, err)
 		return results[0]
 	}
-	if actual := submitAttempt(own, time.Millisecond); actual.Error != nil || actual.MarkerPosition == nil {
-		t.Fatalf("result %+v with the error %v, expected an expiry with a marker", actual.Operation, actual.Error)
+	expired := submitAttempt(own, time.Millisecond)
+	if expired.Error != nil || expired.Status != client.StatusExpired || expired.Position == nil {
+		t.Fatalf("result %+v with the error %v, expected an expired entry", expired.Operation, expired.Error)
 	}
 	_, err = other.GetTransfer(t.Context(), "member-003", transfer.ID, client.Options{Wait: true})
 	devnettest.RequireNoError(t, err)
 	for _, n := range []*runningNode{own, other} {
-		if actual := submitAttempt(n, time.Minute); actual.Error == nil || actual.Error.Field != "retry_of" {
-			t.Errorf("result %+v with the error %v, expected a refusal that names retry_of", actual.Operation, actual.Error)
+		if actual := submitAttempt(n, time.Minute); actual.Error != nil || actual.Status != client.StatusExpired || *actual.Position != *expired.Position {
+			t.Errorf("result %+v with the error %v, expected the expired entry", actual.Operation, actual.Error)
 		}
 	}
 }
