@@ -37,3 +37,5 @@ Another tester showed a second regression of rule 1, `far-route-delays-bulk-with
 **Small messages too.** Messages of at most 256 KiB were exempt, because each of their resends goes to two producers. That was a wrong guess: both copies
 go to the near region. `TestResendPassesOverNearFaultyProducers` passed on its one producer schedule, and failed when a new protocol version changed the
 genesis hash. On 100 schedules, 287 of its 1,200 cases missed 12 s with the exemption, and 1 without it (16 producers that keep their blocks private, 400 KB).
+Urgent resends, which go to four producers, stay exempt. With `false-region-voting` on 20 nodes and 1% loss, 3 of 16 seeds missed 12 s when those also skipped the near half, and 1 of 16 when
+they did not. That is too few seeds to be sure, and the remaining miss is not explained.

@@ -275,7 +275,10 @@ func (r *Router) resendDispatch(now time.Time, failed *dispatch, fanOut int) boo
 	var recipients []protocol.MemberIndex
 	// Only first attempts raise the learned margin, so without new batches every resend could stay late.
 	extraMargin := min(skewedArrivalDelay, time.Duration(max(0, failed.failureCount-lateOmissionCount))*resendMarginIncrement)
-	skipped := r.selectSkippedProducers(failed)
+	var skipped []protocol.MemberIndex
+	if fanOut < maxLossFanOut { // Urgent resends were slower with it. See journal/bug-near-producer-captures-resends.md.
+		skipped = r.selectSkippedProducers(failed)
+	}
 	for range fanOut {
 		found, isFound := r.findRoute(now.Add(extraMargin), failed.usage, r.getRoom(), 0, slices.Concat(recipients, skipped), failed.isExempt, r.needsBatchRoom(failed))
 		if !isFound && len(skipped) > 0 {
