@@ -33,7 +33,7 @@ var promises = []promise{
 	{"no-double-spend", "Every outcome follows from the balances before it", (*checker).checkOutcomes},
 	{"tentative", "A position that can change is tentative, and a change is a reversal", (*checker).checkTentativeStates},
 	{"stall", "Without a quorum nothing is finalized, and new transfers are refused", (*checker).checkStalls},
-	{"acknowledged", "An acknowledged transfer becomes terminal with no further submission", (*checker).checkAcknowledgements},
+	{"acknowledged", "An acknowledged transfer becomes terminal with no further submission, unless a relayed batch lost its key", (*checker).checkAcknowledgements},
 	{"exactly-once", "A repeat never pays twice, and a refusal consumes no ID", (*checker).checkIDs},
 	{"expiry", "An attempt executes only until its expiry, and expires only with an entry", (*checker).checkExpiries},
 	{"one-outcome", "All terminal answers for an ID are equal, at every node, forever", (*checker).checkPermanence},

@@ -55,7 +55,7 @@ func (c *checker) hasCause(item *response) bool {
 		rotationSize := c.rotationSizes[member]
 		return c.isAfterKeyChange(item.origin, member) && (item.hasRetiringKey || rotationSize == 0 || c.getKnownSize(item.origin) < rotationSize)
 	case item.hasCode(client.CodeOutdatedSignature):
-		return item.hasRetiringKey && c.isAfterKeyChange(item.origin, c.memberIndexes[item.request.getDebtor()])
+		return c.hasOutdatedBatch(item)
 	case item.hasCode(client.CodeUnauthenticated):
 		return item.secret != "" // checkTokens requires a cause.
 	case item.problem.Field == "retry_of":

@@ -59,3 +59,23 @@ func TestMemoMayBeMissingOnlyForAKeyAfterItsRevocation(t *testing.T) {
 		require.Equal(t, test.expected, countViolations(r, (*checker).checkMemos), name)
 	}
 }
+
+func TestOutdatedSignatureNeedsAnExpiredBatchUnderAChangedKey(t *testing.T) {
+	for name, edit := range map[string]func(r *record, sent, lookup *response){
+		"explained":           func(*record, *response, *response) {},
+		"unchanged key":       func(r *record, _, _ *response) { r.faults = nil },
+		"batch under new key": func(_ *record, sent, _ *response) { sent.hasRetiringKey = false },
+		"unexpired batch":     func(_ *record, sent, _ *response) { sent.requestedExpiryMs += 60_000 },
+		"other node":          func(_ *record, sent, _ *response) { sent.node = 0 },
+		"debtor's node":       func(_ *record, sent, lookup *response) { sent.node, lookup.node = 0, 0 },
+	} {
+		r := newCorrectRecord()
+		r.faults = []labnet.Fault{{Action: labnet.ActionRevoke, AtSeconds: 1, Members: []int{0}}}
+		transfer := r.responses[paidResponse].request
+		sent, lookup := response{origin: newOrigin(1, 0), request: transfer}, response{origin: newOrigin(1, 9), request: transfer, isLookup: true}
+		sent.hasRetiringKey, sent.requestedExpiryMs = true, lookup.sentAt.UnixMilli()
+		edit(r, &sent, &lookup)
+		r.responses = append(r.responses, sent)
+		require.Equal(t, name == "explained", newChecker(r).hasOutdatedBatch(&lookup), name)
+	}
+}

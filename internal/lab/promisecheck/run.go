@@ -232,7 +232,7 @@ func (r *recorder) extendLedger(ctx context.Context) error {
 	return nil
 }
 
-// waitUntilSettled only reads: an acknowledged transfer must complete with no further submission.
+// waitUntilSettled only reads: an acknowledged transfer must complete with no further submission. See followOutdatedBatch for the exception.
 func (r *recorder) waitUntilSettled(ctx context.Context, deadline time.Time, progress io.Writer) {
 	var reportedAt time.Time
 	for time.Now().Before(deadline) && devnet.Sleep(ctx, time.Second) == nil && r.extendLedger(ctx) == nil {
@@ -242,6 +242,7 @@ func (r *recorder) waitUntilSettled(ctx context.Context, deadline time.Time, pro
 		}
 		c := newChecker(&r.record)
 		unresolved, completion := c.findUnresolvedResponses(), c.runCheck(promise{check: (*checker).checkCompletion})
+		outdatedIDs := c.collectOutdatedIDs(unresolved)
 		r.mutex.Unlock()
 		if len(unresolved) == 0 && completion.ViolationCount == 0 {
 			return
@@ -254,6 +255,9 @@ func (r *recorder) waitUntilSettled(ctx context.Context, deadline time.Time, pro
 		lookups.SetLimit(32)
 		lookupContext, cancel := context.WithDeadline(ctx, deadline)
 		for _, item := range unresolved {
+			if outdatedIDs[item.request.id] {
+				lookups.Go(func() error { r.followOutdatedBatch(lookupContext, item.request); return nil })
+			}
 			lookups.Go(func() error { r.lookUpTransfer(lookupContext, item.node, item.request, ""); return nil })
 		}
 		_ = lookups.Wait() // Failed lookups are part of the record.

@@ -60,7 +60,8 @@ func (m *Machine) canSignExpiry(operation *protocol.Operation) bool {
 	if configuration.IsVersion4() {
 		return ledger.HasLateAuthority(configuration, member, key, operation.Kind)
 	}
-	return needsMarker(operation.Kind) && key == configuration.GetMemberKeys(member).Payment
+	return needsMarker(operation.Kind) && ledger.HasAuthority(configuration, member, key, protocol.KindExpiryMarker) &&
+		!ledger.NeedsAttemptProof(configuration, member, key)
 }
 
 // requestExpiry asks for the entry of passed, unless the last request can still succeed. It reports false if the node has no way to.

@@ -94,3 +94,18 @@ func TestBatchUnderTheNewKeyReplacesAPendingOne(t *testing.T) {
 		require.Equal(t, signedAgain.Digest, receiveValue(t, f.sent).Digest)
 	})
 }
+
+func TestAttemptExpiresWhileThePaymentKeyIsRevokedInVersion3(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, selectVersion3)
+		transfer, unexpired := newTransfer(1, 5, f.getExpiryMs(rotationSlot+1)), newTransfer(2, 5, f.getExpiryMs(9999))
+		requireResults(t, f.submitOperations(transfer, unexpired), outbox.StatusPending, outbox.StatusPending)
+		f.commitPaymentKey(protocol.PublicKey{})
+		f.commitBatches(2)
+		f.restartAfterPowerLoss() // The router gets the marker together with both transfers.
+		batch := receiveValue(t, f.sent)
+		require.True(t, submission.HasAuthority(f.GetHead().Configuration, batch))
+		f.commitBatches(1, batch)
+		requireResults(t, slices.Concat(f.lookUpOperation(transfer), f.lookUpOperation(unexpired)), outbox.StatusExpired, outbox.StatusPending)
+	})
+}
