@@ -10,6 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -22,10 +23,11 @@ func TestDeclineFailsIfAReplacedNodeMayHaveUsedTheApproval(t *testing.T) {
 }
 
 // checkDeclinesAfterExclusion declines at the primary after its secondary is replaced, or removed if isReplaced is false.
+// It uses protocol version 3, in which no cancellation can confirm the decline.
 func checkDeclinesAfterExclusion(t *testing.T, isReplaced bool) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	c, primary, secondary := startClusterWithSecondary(t)
+	c, primary, secondary := startFixtureClusterWithSecondary(t, protocoltest.NewVersion3Fixture(testSignerCount, testSignerCount, testSignerCount))
 	token, err := primary.CreateToken(t.Context(), client.TokenRequest{
 		Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", ApprovalThreshold: "0"}},
 	})

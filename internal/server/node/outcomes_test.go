@@ -94,10 +94,19 @@ func TestAttemptThatExpiredAtAnotherNodeIsNotPaidByARepeat(t *testing.T) {
 	}
 }
 
-func TestTransfersInFlightAtARevocationBecomeFinal(t *testing.T) {
+func TestTransfersInFlightAtARevocationBecomeFinalInVersion3(t *testing.T) {
+	checkTransfersInFlightAtARevocation(t, protocoltest.NewVersion3Fixture(testSignerCount+1, testSignerCount, testSignerCount), client.StatusFinal)
+}
+
+func TestTransfersInFlightAtARevocationAreRejected(t *testing.T) {
+	checkTransfersInFlightAtARevocation(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount), client.StatusRejected)
+}
+
+// checkTransfersInFlightAtARevocation requires inFlightStatus for each transfer that has no entry when the payment key is revoked.
+func checkTransfersInFlightAtARevocation(t *testing.T, fixture *protocoltest.Fixture, inFlightStatus client.Status) {
 	testtier.RequireFull(t)
 	rotatedSeed := [32]byte{7}
-	c := startCluster(t, func(_ protocol.MemberIndex, config *Config) { config.Keys.Rotated.Payment = [][32]byte{rotatedSeed} })
+	c := startFixtureCluster(t, fixture, func(_ protocol.MemberIndex, config *Config) { config.Keys.Rotated.Payment = [][32]byte{rotatedSeed} })
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
 	newAction := func(action governance.Action) protocol.Operation {
@@ -120,13 +129,20 @@ func TestTransfersInFlightAtARevocationBecomeFinal(t *testing.T) {
 	if err != nil || last.Status.IsTerminal() {
 		t.Fatalf("expected a transfer in flight at the revocation, actual status %q and error %v", last.Status, err)
 	}
+	revoked, err := c.nodes[0].GetGovernance(ctx)
+	requireNoError(t, err)
 	update := &governance.Update{PaymentKey: protocol.NewSigner(rotatedSeed).GetPublicKey()}
 	update.AddProofs(c.network.GenesisHash, "member-000", protocol.NewSigner(rotatedSeed))
 	c.requireSignedStatus(client.StatusFinal, "administration", newAction(governance.Action{Type: governance.ActionUpdate, Update: update}))
 	for _, request := range acknowledged {
 		actual, err := c.nodes[0].GetTransfer(ctx, "member-000", request.ID, client.Options{Wait: true})
-		if err != nil || actual.Status != client.StatusFinal {
-			t.Fatalf("transfer %s: expected the status final, actual %q and error %v", request.ID, actual.Status, err)
+		requireNoError(t, err)
+		expected := inFlightStatus
+		if *actual.Position < revoked.Checkpoint.LedgerSize {
+			expected = client.StatusFinal
+		}
+		if actual.Status != expected {
+			t.Fatalf("transfer %s: expected the status %s, actual %q", request.ID, expected, actual.Status)
 		}
 	}
 }

@@ -17,7 +17,10 @@ import (
 
 // startClusterWithSecondary returns the cluster, and the primary and the secondary node of member 0.
 func startClusterWithSecondary(t *testing.T) (c *testCluster, primary, secondary *testNode) {
-	fixture := protocoltest.NewFixture(testSignerCount, testSignerCount, testSignerCount)
+	return startFixtureClusterWithSecondary(t, protocoltest.NewFixture(testSignerCount, testSignerCount, testSignerCount))
+}
+
+func startFixtureClusterWithSecondary(t *testing.T, fixture *protocoltest.Fixture) (c *testCluster, primary, secondary *testNode) {
 	members, own := &fixture.Genesis.Configuration.Members, protocoltest.NewMember(testSignerCount)
 	*members = append(*members, (*members)[0].NewSecondary(1, own.Address, own.Keys.Identity, own.Keys.Consensus))
 	c = startFixtureCluster(t, fixture, func(member protocol.MemberIndex, config *Config) {
