@@ -34,7 +34,18 @@ intact disks runs, and finality must resume. Treating every reboot as a copy was
 action that the runbook forbids. A tokens directory on a volume outside the image does expose it.
 
 **Tests.** `TestCopiedLogIsFlaggedUnlessItsOriginalWatermarkConfirmsIt`, `TestOldCopiesOfLogsWaitForTheOnlyWitness`, `TestCurrentCopiesOfLogsVote`.
-The reproducer that copied files printed OK. The one that remains overwrites the watermark in place.
+The reproducer that copied files printed OK.
+
+**The default in 0.4.0.** Block-level images of both directories are now a stated assumption. The manual had advised another volume, but
+`init` put both directories side by side, so a snapshot of one volume sufficed. It now refuses that (`TestInitKeepsTheWatermarkOffTheDataVolume`).
+
+| Option | Result |
+|---|---|
+| A second watermark in `/run` | Rejected. A machine's rollback includes a reboot, which erases it. |
+| A node that refuses to start on one volume | Rejected. The upgrade would stop working signers. |
+| A directory of its own for the watermark | Rejected. A rollback also revives the tokens' spent limits, so both belong on the other volume. |
+
+The check compares device numbers. It cannot see that an image spans two volumes, and it does not reach nodes that are already initialized.
 
 ## A watermark that outlived its log (`rollback-leaves-stale-watermark`)
 

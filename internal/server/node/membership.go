@@ -51,13 +51,15 @@ func (k *Keys) hasConsensusKey(key protocol.PublicKey) bool {
 	return protocol.SelectSigner(k.newConsensusSigner(), key).GetPublicKey() == key
 }
 
-// checkMembership logs a new epoch. It fails if the ledger contradicts ProvenEpochs or the index from findSelf.
+// checkMembership logs and stores a new epoch. It fails if the ledger contradicts ProvenEpochs or the index from findSelf.
 func (n *node) checkMembership() error {
 	for _, transition := range n.state.GetTransitions() {
 		if err := n.ProvenEpochs.CheckFinalization(transition.Certificate.Statement); err != nil {
-			return fmt.Errorf("the stored ledger contradicts epochs_file, so one of them is forged; compare both with other members: %w", err)
+			return fmt.Errorf("the stored ledger contradicts epochs_file or %s, so one of them is forged; compare them with other members: %w",
+				n.getStoredEpochsPath(), err)
 		}
 	}
+	n.requestEpochsWrite()
 	if err := n.checkDeferredMigration(); err != nil {
 		return err
 	}

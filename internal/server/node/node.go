@@ -87,6 +87,7 @@ type node struct {
 	localEvents  localQueue
 	requests     requestQueues
 	readErrors   chan error
+	epochChanges chan struct{}
 	inspections  chan func() // Functions that read the core, on its goroutine.
 
 	syncError      atomic.Pointer[durablefile.DeviceError] // The first failed fsync.
@@ -105,7 +106,7 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 		events: make(chan consensus.Event, eventQueueLength), publications: make(chan protocol.Publication, publicationQueueLength),
 		logWrites: [...]chan replica.Write{replica.BlockLog: make(chan replica.Write, 1), replica.VoteLog: make(chan replica.Write, 1)},
 		commits:   make(chan consensus.Commit, 1), requests: newRequestQueues(),
-		readErrors:  make(chan error, 1),
+		readErrors: make(chan error, 1), epochChanges: make(chan struct{}, 1),
 		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()),
 	}
 	n.fileSystem = backup.NewFileSystem(durablefile.NewDeviceErrorFS(config.Hooks.getFileSystem(), n.reportSyncError))
@@ -157,7 +158,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.runHandoff, n.runReplacedHandoff, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
-		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runTokenReplication, n.runSignerReports,
+		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runEpochsWriter, n.runTokenReplication, n.runSignerReports,
 	}, nil
 }
 

@@ -24,6 +24,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := descriptorlimit.GetLimit().CheckMinimum(); err != nil {
 		return err
 	}
+	config.ProvenEpochs = config.selectProvenEpochs()
 	err := runAcrossRestarts(ctx, &config)
 	isRemoved, removalErr := removeCorruptIndex(config, err)
 	if !isRemoved || removalErr != nil {

@@ -32,6 +32,8 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar(&file.EpochsFile, "epochs", "", "`FILE` from 'governance export-epochs', for a member or secondary node added after genesis")
 	flags.StringVar(&file.BalancesFile, "balances", file.BalancesFile, "the opening balances `FILE` that genesis wrote")
 	flags.StringVar(&file.DataDirectory, "data-dir", "", "the node's data `DIRECTORY` (default: "+packagedDataDirectory+" for "+packagedConfigDirectory+", otherwise data)")
+	flags.StringVar(&file.API.TokensDirectory, "tokens-dir", file.API.TokensDirectory, "the `DIRECTORY` of the tokens and the vote log's watermark, on another volume than the data")
+	isSingleVolume := flags.Bool("single-volume", false, "permit both directories on one volume, which must then never return to an old image")
 	flags.StringVar(&file.Peer.ListenAddress, "peer-listen-address", "", "`HOST:PORT` for other members (default: the registered port)")
 	flags.StringVar(&file.API.ListenAddress, "api-listen-address", file.API.ListenAddress, "`HOST:PORT` of the API")
 	flags.StringVar(&file.API.TLSCertificateFile, "tls-certificate", "", "PEM certificate `FILE`, required unless the API is on loopback")
@@ -56,6 +58,12 @@ func newInitCommand() *cobra.Command {
 		}
 		if err := completeFromConfiguration(&file, *directory, configuration); err != nil {
 			return err
+		}
+		// The nodes of a ledger on loopback share one machine anyway.
+		if host, _, err := net.SplitHostPort(file.Peer.ListenAddress); err == nil && !config.IsLoopbackHost(host) && !*isSingleVolume {
+			if err := checkSeparateVolumes(config.ResolvePath(*directory, file.DataDirectory), config.ResolvePath(*directory, file.API.TokensDirectory)); err != nil {
+				return err
+			}
 		}
 		if err := initializeNode(&file, *directory, genesis); err != nil {
 			return err
