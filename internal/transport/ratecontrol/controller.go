@@ -13,6 +13,11 @@ const BytesPerMegabit = 125_000
 const (
 	// A sample whose packets all waited for queueThreshold met a full link.
 	queueThreshold = 10 * time.Millisecond
+	// The node's own TCP bursts cause brief queues, to which it must not yield. So a queue lowers the rate only if it exceeds
+	// maxTransientQueueDelay, lasts for maxTransientQueueDuration, or has overflowed below that delay within shallowBufferMemory.
+	maxTransientQueueDelay    = 50 * time.Millisecond
+	maxTransientQueueDuration = time.Second
+	shallowBufferMemory       = time.Minute
 	// Loss counts as an overflow from overflowQueueThreshold on, which covers buffers shorter than queueThreshold.
 	overflowQueueThreshold = 3 * time.Millisecond
 	// A queue that keeps growing beyond maxQueueDelay counts as heavy loss does.
@@ -58,7 +63,7 @@ var pathParameters = parameters{
 }
 
 var aggregateParameters = parameters{
-	initialRate: 100 * BytesPerMegabit, minRate: 4 * BytesPerMegabit, maxRate: 10_000 * BytesPerMegabit,
+	initialRate: 250 * BytesPerMegabit, minRate: 4 * BytesPerMegabit, maxRate: 10_000 * BytesPerMegabit,
 	minMildLossClaim: 0.5, minSampleBytes: 76_000,
 }
 
@@ -87,6 +92,9 @@ type Controller struct {
 	overloadQueueDelay time.Duration
 	// queueHistory has a bit for each of the latest samples, which is set if that met a queue.
 	queueHistory uint8
+	// drainedAt is the end of the latest sample without a queue.
+	drainedAt          time.Duration
+	shallowBufferUntil time.Duration
 	// isPoliced means that the latest sample had heavy loss and no queue.
 	isPoliced bool
 }
@@ -126,6 +134,9 @@ func (c *Controller) UpdateRate(now time.Duration) {
 		if !sample.hasQueueDelay {
 			continue // An outage dropped every packet or every acknowledgment, which says nothing about the rate.
 		}
+		if sample.queueDelay < queueThreshold {
+			c.drainedAt = sample.lastSentAt
+		}
 		if sample.sentBytes >= c.minSampleBytes {
 			c.evaluateSample(sample, now)
 		}
@@ -154,6 +165,9 @@ func (c *Controller) evaluateSample(sample *Sample, now time.Duration) {
 	if c.isAggregate() && c.queueHistory == 1 {
 		return // By chance, all peers of one sample can be slow or Byzantine.
 	}
+	if level != noLoss && sample.lostCount > 0 && sample.maxQueueDelay < maxTransientQueueDelay {
+		c.shallowBufferUntil = now + shallowBufferMemory
+	}
 	c.isPoliced = level == heavyLoss && sample.queueDelay < overflowQueueThreshold
 	canIncrease := sample.minDuration >= sampleDuration/2 && sample.isRateLimited && c.previous.isRateLimited &&
 		sample.startedAt >= c.overloadedAt && sample.startedAt-c.previous.lastSentAt < sampleDuration+c.getTransmissionTime(maxPacketSizeBytes)
@@ -164,6 +178,8 @@ func (c *Controller) evaluateSample(sample *Sample, now time.Duration) {
 		deliveredRate := sample.rate * (1 - sample.getLossRatio()) / max(1, overloadRatio)
 		c.rate = min(c.rate, max(c.getContendedRate(sample, now), decreaseFactor*deliveredRate))
 		c.overloadedAt, c.overloadQueueDelay, c.congestedAt = now, sample.queueDelay, now
+	case level == noLoss && c.hasTransientQueue(sample, now):
+		c.congestedAt = now
 	case level == mildLoss || sample.queueDelay >= queueThreshold:
 		if level == mildLoss {
 			c.lowerClaim(sample, now, mildLossClaimFactor, c.minMildLossClaim)
@@ -180,6 +196,11 @@ func (c *Controller) evaluateSample(sample *Sample, now time.Duration) {
 		}
 	}
 	c.rate = min(max(c.rate, c.minRate), c.maxRate)
+}
+
+func (c *Controller) hasTransientQueue(sample *Sample, now time.Duration) bool {
+	return sample.queueDelay >= queueThreshold && sample.queueDelay < maxTransientQueueDelay &&
+		sample.startedAt-c.drainedAt < maxTransientQueueDuration && now >= c.shallowBufferUntil
 }
 
 func (c *Controller) getClaim(now time.Duration) float64 {
