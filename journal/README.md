@@ -28,6 +28,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 ## Network
 
 - [Peer transport](transport.md)
+- [Datagrams with parity on long paths](datagrams.md)
+- [The rate of datagrams](datagram-rate-control.md)
 - [Capabilities, idle connections and DNS in the peer handshake](peer-handshake.md)
 - [Block broadcast](broadcast.md)
 - [Getting every block to every signer](block-availability.md)

@@ -26,8 +26,9 @@ import (
 const (
 	FileName                = "node.toml"
 	DefaultAPIListenAddress = "127.0.0.1:8480"
-	// DefaultUsesDatagrams is the default of peer.datagrams. They cut the p99 on lossy long paths from over 7 s to 3 s, but
-	// are off because they are not yet as good as TCP on full links. Turn them on where links have spare capacity (journal/datagrams.md).
+	// DefaultUsesDatagrams is the default of peer.datagrams. They cut the p99 on lossy long paths from 7 s or more to 3 s.
+	// They are off because on overloaded links it is 20 to 25 s, against TCP's 14 to 18 s. Turn them on where links
+	// have spare capacity (journal/datagrams.md).
 	DefaultUsesDatagrams = false
 )
 
@@ -136,7 +137,7 @@ var fileTemplate = template.Must(template.New(FileName).Funcs(template.FuncMap{
 		encoded, err := json.Marshal(value)
 		return string(encoded), err
 	},
-	"isDefaultDatagrams":     func(usesDatagrams bool) bool { return usesDatagrams == DefaultUsesDatagrams },
+	"isDefaultDatagrams":     func(usesDatagrams bool) bool { return usesDatagrams == GetDefaultFile().Peer.UsesDatagrams },
 	"isDefaultIDFilterLimit": func(limitMiB int) bool { return limitMiB<<20 == idindex.DefaultMaxFilterSizeBytes },
 }).Parse(templateText))
 
