@@ -25,7 +25,7 @@ func (c *Client) resolveMemberName(ctx context.Context, identifier string) strin
 	bic := resolveBranchBIC(configuration, identifier)
 	var activeNames, removedNames []string
 	for index := range configuration.Members {
-		switch member := &configuration.Members[index]; {
+		switch member := configuration.Members[index]; {
 		case member.Name == identifier:
 			return identifier
 		case identifier == "" || (member.ClearingID != identifier && expandBIC(member.BIC) != bic):

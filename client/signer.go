@@ -87,7 +87,7 @@ func buildConfiguration(network Network) (*protocol.Configuration, error) {
 				return nil, fmt.Errorf("memo key of %q: %w", member.Name, err)
 			}
 		}
-		configuration.Members = append(configuration.Members, protocol.Member{Name: member.Name, Keys: protocol.MemberKeys{Memo: memoKeys}})
+		configuration.Members = append(configuration.Members, &protocol.Member{Name: member.Name, Keys: protocol.MemberKeys{Memo: memoKeys}})
 	}
 	for _, currency := range network.Currencies {
 		code, err := protocol.ParseCurrencyCode(currency.Code)

@@ -7,7 +7,7 @@ type Configuration struct {
 	Parameters      Parameters `json:"parameters"`
 	Currencies      []Currency `json:"currencies"`
 	// Members only grows, so that a MemberIndex means the same member in every epoch.
-	Members []Member `json:"members"`
+	Members MemberList `json:"members"`
 }
 
 // ComputeHash returns the SHA-256 of the canonical JSON encoding.

@@ -18,7 +18,7 @@ type Committee struct {
 func (c *Configuration) BuildCommittee() Committee {
 	committee := Committee{c.ProtocolVersion, map[MemberIndex]PublicKey{}}
 	for index := range c.Members {
-		if member := &c.Members[index]; member.IsSigner {
+		if member := c.Members[index]; member.IsSigner {
 			committee.Keys[MemberIndex(index)] = member.Keys.Consensus
 		}
 	}
@@ -49,7 +49,7 @@ func (c Committee) VerifyCertificate(network *Network, certificate *Certificate)
 
 // ComputeNamesHash returns the SHA-256 of what makes an entry readable: the members' names and the currencies' exponents.
 func (c *Configuration) ComputeNamesHash() Hash {
-	buffer := codec.AppendList(nil, c.Members, func(member Member, buffer []byte) []byte { return codec.AppendBytes(buffer, []byte(member.Name)) })
+	buffer := codec.AppendList(nil, c.Members, func(member *Member, buffer []byte) []byte { return codec.AppendBytes(buffer, []byte(member.Name)) })
 	return sha256.Sum256(codec.AppendList(buffer, c.Currencies, func(currency Currency, buffer []byte) []byte {
 		return append(append(buffer, currency.Code[:]...), currency.Exponent)
 	}))

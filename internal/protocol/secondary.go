@@ -61,7 +61,7 @@ func (c *Epoch) ListNodes(member MemberIndex) []MemberIndex {
 // ListIdentityKeys returns the identity keys of those nodes of member that are not removed.
 func (c *Configuration) ListIdentityKeys(member MemberIndex) (keys []PublicKey) {
 	for index := int(member); index < len(c.Members); index++ {
-		if node := &c.Members[index]; node.State != MemberRemoved && node.GetOwnerName() == c.Members[member].Name {
+		if node := c.Members[index]; node.State != MemberRemoved && node.GetOwnerName() == c.Members[member].Name {
 			keys = append(keys, node.Keys.Identity)
 		}
 	}
@@ -69,14 +69,14 @@ func (c *Configuration) ListIdentityKeys(member MemberIndex) (keys []PublicKey) 
 }
 
 // validateSecondary checks m against the elements that precede it.
-func (m *Member) validateSecondary(preceding []Member) error {
+func (m *Member) validateSecondary(preceding MemberList) error {
 	ownerName, numberText, _ := strings.Cut(m.Name, secondarySeparator)
 	number, _ := strconv.Atoi(numberText)
-	ownerIndex := slices.IndexFunc(preceding, func(owner Member) bool { return owner.Name == ownerName })
+	ownerIndex := slices.IndexFunc(preceding, func(owner *Member) bool { return owner.Name == ownerName })
 	if ownerIndex < 0 || m.Name != FormatSecondaryName(ownerName, number) {
 		return errors.New("the name is not MEMBER/NUMBER of a preceding member")
 	}
-	owner, keys := &preceding[ownerIndex], &m.Keys
+	owner, keys := preceding[ownerIndex], &m.Keys
 	switch {
 	case m.State != MemberRemoved && (m.State != MemberSecondary || owner.State == MemberRemoved):
 		return fmt.Errorf("state %q is invalid for a secondary node of a member in state %q", m.State, owner.State)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -193,11 +192,11 @@ func (n *testNode) getPeerStatus(member protocol.MemberIndex) PeerStatus {
 }
 
 // addEpoch adds to each node the next epoch, whose members change adjusts.
-func addEpoch(change func([]protocol.Member) []protocol.Member, nodes ...*testNode) {
+func addEpoch(change func(protocol.MemberList) protocol.MemberList, nodes ...*testNode) {
 	for _, node := range nodes {
 		configuration := *node.config.Network.GetCurrentEpoch().Configuration
 		configuration.Number++
-		configuration.Members = change(slices.Clone(configuration.Members))
+		configuration.Members = change(configuration.Members.Clone())
 		node.config.Network.AddEpoch(&configuration)
 	}
 }

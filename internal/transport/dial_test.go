@@ -33,7 +33,7 @@ func TestSlowOrSilentNameserverDoesNotBlockDials(t *testing.T) {
 	_, port, _ := net.SplitHostPort(cluster.genesis.Configuration.Members[1].Address)
 	cluster.resolver = &degradingResolver{delay: 2 * cluster.timing.connectTimeout}
 	sender := cluster.startNode(0)
-	addEpoch(func(members []protocol.Member) []protocol.Member {
+	addEpoch(func(members protocol.MemberList) protocol.MemberList {
 		members[1].Address = "peer.invalid:" + port
 		return members
 	}, sender)

@@ -85,7 +85,7 @@ func (t *Transport) receiveHandoff(session *tls.Conn) error {
 func (t *Transport) SendHandoff(ctx context.Context, node protocol.MemberIndex, takeMessages func() []protocol.Message) error {
 	ctx, cancel := context.WithTimeout(ctx, t.timing.handshakeTimeout)
 	defer cancel()
-	recipient := &t.config.Network.GetPeerEpoch().Members[node]
+	recipient := t.config.Network.GetPeerEpoch().Members[node]
 	conn, err := t.config.Dial(ctx, node, recipient.Address)
 	if err != nil {
 		return err

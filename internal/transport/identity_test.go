@@ -10,7 +10,7 @@ func TestNodeThatMissedItsRotationConnectsWithTheNewKey(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 4, 4, 4)
 	node, rotatedSeed := cluster.startNode(0, disableDial), [32]byte{2}
-	addEpoch(func(members []protocol.Member) []protocol.Member {
+	addEpoch(func(members protocol.MemberList) protocol.MemberList {
 		members[1].Keys.Identity = protocol.NewSigner(rotatedSeed).GetPublicKey()
 		return members
 	}, node)

@@ -39,7 +39,7 @@ func (t *Transport) refreshMembership() *membership {
 	}
 	next.identityIndex = t.findRegisteredIdentity(epoch)
 	for index := range protocol.MemberIndex(len(epoch.Members)) {
-		member := &epoch.Members[index]
+		member := epoch.Members[index]
 		isRemoved := member.State == protocol.MemberRemoved
 		isNeeded := !isSelfRemoved || (epoch.IsSigner(t.config.Self) && !isRemoved) || t.isRemainingOwnNode(index)
 		if index == t.config.Self || !isNeeded || (isRemoved && t.config.HandleRemoved == nil) {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,7 +11,7 @@ import (
 // newRemoval returns the epoch after the current one of network, without member 1.
 func newRemoval(network *protocol.Network) *protocol.Configuration {
 	next := *network.GetCurrentEpoch().Configuration
-	next.Number, next.Members = next.Number+1, slices.Clone(next.Members)
+	next.Number, next.Members = next.Number+1, next.Members.Clone()
 	next.Members[1].State, next.Members[1].IsSigner, next.Members[1].IsProducer = protocol.MemberRemoved, false, false
 	return &next
 }

@@ -257,10 +257,10 @@ func TestEpochChangesMembership(t *testing.T) {
 	node, removed, rotated := cluster.startNode(0, disableDial), cluster.startNode(1), cluster.startNode(2)
 	waitUntil(t, "both peers are live", func() bool { return node.isLive(1) && node.isLive(2) })
 	rotatedSeed := [32]byte{2}
-	addEpoch(func(members []protocol.Member) []protocol.Member {
+	addEpoch(func(members protocol.MemberList) protocol.MemberList {
 		members[1].State = protocol.MemberRemoved
 		members[2].Keys.Identity = protocol.NewSigner(rotatedSeed).GetPublicKey()
-		return append(members, protocoltest.NewMember(6))
+		return append(members, new(protocoltest.NewMember(6)))
 	}, node)
 	waitUntil(t, "both peers are disconnected", func() bool { return !removed.isLive(0) && !rotated.isLive(0) })
 	waitUntil(t, "their dials are refused", func() bool { return readCounter(t, node.metrics.failedHandshakes) >= 2 })
@@ -283,7 +283,7 @@ func TestAddressChangeIsFollowed(t *testing.T) {
 	listenAddress, _ := cluster.addresses.LoadAndDelete(protocoltest.NewMember(1).Address)
 	cluster.addresses.Store(newAddress, listenAddress)
 	node := cluster.startNode(0)
-	addEpoch(func(members []protocol.Member) []protocol.Member {
+	addEpoch(func(members protocol.MemberList) protocol.MemberList {
 		members[1].Address = newAddress
 		return members
 	}, node)

@@ -99,7 +99,7 @@ func newClusterFromGenesis(t testing.TB, seed uint64, genesis *protocol.Genesis)
 // addEpoch ends the last epoch at endSlot, and gives the next one signerCount signers from firstSigner on.
 func (c *cluster) addEpoch(endSlot protocol.Slot, firstSigner, signerCount int) {
 	next := *c.configurations[len(c.configurations)-1]
-	next.Number, next.Members = next.Number+1, slices.Clone(next.Members)
+	next.Number, next.Members = next.Number+1, next.Members.Clone()
 	for index := range next.Members {
 		next.Members[index].IsSigner = index >= firstSigner && index < firstSigner+signerCount
 	}

@@ -46,7 +46,7 @@ func isProducer(member *protocol.Member) bool { return member.IsProducer }
 
 func listMembers(configuration *protocol.Configuration, isIncluded func(*protocol.Member) bool) (members []protocol.MemberIndex) {
 	for index := range configuration.Members {
-		if isIncluded(&configuration.Members[index]) {
+		if isIncluded(configuration.Members[index]) {
 			members = append(members, protocol.MemberIndex(index))
 		}
 	}
@@ -62,7 +62,7 @@ func CheckAvailability(current, next *protocol.Configuration, isAvailable Availa
 	}
 	// A node whose keys or address a vote replaces may not have them yet, so it counts only as a spare.
 	isUnaffected := func(member protocol.MemberIndex) bool {
-		return isAvailableNext(member) && hasSameNode(&current.Members[member], &next.Members[member])
+		return isAvailableNext(member) && hasSameNode(current.Members[member], next.Members[member])
 	}
 	var errs []error
 	for _, d := range duties {
@@ -84,14 +84,14 @@ func CheckAvailability(current, next *protocol.Configuration, isAvailable Availa
 
 // admitsSuccessor reports whether next admits one member to a cooperative that is too small to remove a lost one first.
 func admitsSuccessor(current, next *protocol.Configuration) bool {
-	return len(listMembers(current, isActive)) == protocol.MinSignerCount && len(next.Members) == len(current.Members)+1 && isActive(&next.Members[len(current.Members)])
+	return len(listMembers(current, isActive)) == protocol.MinSignerCount && len(next.Members) == len(current.Members)+1 && isActive(next.Members[len(current.Members)])
 }
 
 // CheckQuorum refuses a change of the signers or of their nodes that leaves no quorum of unaffected available
 // signers, whether or not current has one.
 func CheckQuorum(current, next *protocol.Configuration, isAvailable Availability) error {
 	keepsNode := func(member protocol.MemberIndex) bool {
-		return int(member) < len(current.Members) && hasSameNode(&current.Members[member], &next.Members[member])
+		return int(member) < len(current.Members) && hasSameNode(current.Members[member], next.Members[member])
 	}
 	if signers := listMembers(next, isSigner); slices.Equal(listMembers(current, isSigner), signers) &&
 		!slices.ContainsFunc(signers, func(signer protocol.MemberIndex) bool { return !keepsNode(signer) }) {

@@ -60,7 +60,7 @@ func (c *Change) ComputeReplacedHash(current *protocol.Configuration) protocol.H
 		codes[currency.Code] = true
 	}
 	for index := range current.Members {
-		if member := &current.Members[index]; names[member.Name] {
+		if member := current.Members[index]; names[member.Name] {
 			replaced.Roles = append(replaced.Roles, Roles{member.Name, member.IsProducer, member.IsSigner})
 		}
 	}
@@ -99,7 +99,7 @@ func (c *Change) applyInVersion(protocolVersion uint32, current *protocol.Config
 
 func validateNewMemoKeys(current, next *protocol.Configuration) error {
 	for index := range next.Members {
-		member, oldKeyCount := &next.Members[index], 0
+		member, oldKeyCount := next.Members[index], 0
 		if index < len(current.Members) {
 			oldKeyCount = len(current.Members[index].Keys.Memo)
 		}
@@ -119,7 +119,7 @@ func (c *Change) ApplyUnchecked(current *protocol.Configuration) (*protocol.Conf
 		return nil, errors.New("replaced_hash is outdated: the roles, issuers or parameters that the change replaces have changed since, so propose it again")
 	}
 	next := *current
-	next.Members, next.Currencies = slices.Concat(current.Members, c.Admit), slices.Clone(current.Currencies)
+	next.Members, next.Currencies = append(current.Members.Clone(), protocol.NewMemberList(c.Admit...)...), slices.Clone(current.Currencies)
 	if index := slices.IndexFunc(c.Admit, func(member protocol.Member) bool { return member.State != protocol.MemberActive }); index >= 0 {
 		return nil, fmt.Errorf("admit: member %q has state %q, expected none", c.Admit[index].Name, c.Admit[index].State)
 	}
@@ -180,7 +180,7 @@ func (c *Change) applyToMembers(next *protocol.Configuration) error {
 		editMember(roles.Member, func(member *protocol.Member) { member.IsProducer, member.IsSigner = roles.IsProducer, roles.IsSigner })
 	}
 	for index := range next.Members {
-		if node := &next.Members[index]; node.State == protocol.MemberSecondary && slices.Contains(c.Remove, node.GetOwnerName()) {
+		if node := next.Members[index]; node.State == protocol.MemberSecondary && slices.Contains(c.Remove, node.GetOwnerName()) {
 			node.State = protocol.MemberRemoved
 		}
 	}

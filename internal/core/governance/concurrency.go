@@ -26,14 +26,14 @@ func (s *Session) checkReference(next *protocol.Configuration) error {
 // with a role differ between current and next.
 func changesAvailability(current, next *protocol.Configuration) bool {
 	for index := range next.Members {
-		member := &next.Members[index]
+		member := next.Members[index]
 		if member.IsSecondary() {
 			continue
 		}
 		if index >= len(current.Members) {
 			return true
 		}
-		previous := &current.Members[index]
+		previous := current.Members[index]
 		if member.State != previous.State || member.IsSigner != previous.IsSigner || member.IsProducer != previous.IsProducer ||
 			((member.IsSigner || member.IsProducer) && !hasSameNode(previous, member)) {
 			return true

@@ -66,10 +66,10 @@ func checkMinimum[T int | int64](name string, currentValue, nextValue, minValue 
 
 // checkNewIdentifiers refuses a member from firstNewIndex on whose name, BIC or clearing ID could
 // be taken for another's, since a payment file may use any of the three.
-func checkNewIdentifiers(members []protocol.Member, firstNewIndex int) error {
+func checkNewIdentifiers(members protocol.MemberList, firstNewIndex int) error {
 	owners := map[string]string{}
 	for index := range members {
-		member := &members[index]
+		member := members[index]
 		if member.IsSecondary() {
 			continue
 		}

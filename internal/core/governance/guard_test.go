@@ -24,7 +24,7 @@ func assertRefusal(t *testing.T, name string, err error, expected string) {
 func newConfiguration(roles string) *protocol.Configuration {
 	configuration := &protocoltest.NewVersion1Fixture(len(roles), 4, 4).Genesis.Configuration
 	for index, role := range roles {
-		member := &configuration.Members[index]
+		member := configuration.Members[index]
 		member.IsProducer, member.IsSigner = role == 'p' || role == 'b', role == 's' || role == 'b'
 		if role == 'x' {
 			member.State = protocol.MemberSuspended
@@ -96,7 +96,7 @@ func TestNamesBICsAndClearingIDsShareOneNamespace(t *testing.T) {
 	} {
 		current, next := newConfiguration("bbbb"), newConfiguration("bbbb-")
 		next.Members[0].BIC, next.Members[0].ClearingID = "LINDSESS", "123456"
-		current.Members[0] = next.Members[0]
+		current.Members[0] = new(*next.Members[0])
 		next.Members[4].Name, next.Members[4].BIC, next.Members[4].ClearingID = test.name, test.bic, test.clearingID
 		assertRefusal(t, "admission of "+test.name, governance.CheckConfiguration(current, next), test.expected)
 		assertRefusal(t, "genesis with "+test.name, governance.CheckGenesis(&protocol.Genesis{Configuration: *next}), test.expected)

@@ -47,7 +47,7 @@ func (c *Change) FindPreemptedKey(current *protocol.Configuration, memberName st
 // its administration key. The thief of that key may have registered them.
 func removeReplacedSecondaries(change *Change, current, next *protocol.Configuration) {
 	for index := range next.Members {
-		if node := &next.Members[index]; node.State == protocol.MemberSecondary && change.replacesAdministrationKey(node.GetOwnerName()) {
+		if node := next.Members[index]; node.State == protocol.MemberSecondary && change.replacesAdministrationKey(node.GetOwnerName()) {
 			ownerIndex := findNode(current.Members, node.GetOwnerName())
 			if ownerIndex >= 0 && slices.Contains(current.ListIdentityKeys(protocol.MemberIndex(ownerIndex)), node.Keys.Identity) {
 				node.State = protocol.MemberRemoved

@@ -73,7 +73,8 @@ func checkKeyHistory(network *protocol.Network, current, next *protocol.Configur
 	if ignoresMemoKeys {
 		findEpoch = network.FindSigningKeyEpoch
 	}
-	for index, node := range next.Members {
+	for index := range next.Members {
+		node := *next.Members[index]
 		memberName := node.GetOwnerName()
 		if ignoresMemoKeys {
 			node.Keys.Memo = nil
@@ -95,11 +96,12 @@ func checkKeyHistory(network *protocol.Network, current, next *protocol.Configur
 }
 
 func hasKey(configuration *protocol.Configuration, memberName string, key protocol.PublicKey, ignoresMemoKeys bool) bool {
-	return slices.ContainsFunc(configuration.Members, func(node protocol.Member) bool {
+	return slices.ContainsFunc(configuration.Members, func(node *protocol.Member) bool {
+		keys := node.Keys
 		if ignoresMemoKeys {
-			node.Keys.Memo = nil
+			keys.Memo = nil
 		}
-		return node.GetOwnerName() == memberName && slices.Contains(node.Keys.ListKeys(), key)
+		return node.GetOwnerName() == memberName && slices.Contains(keys.ListKeys(), key)
 	})
 }
 
@@ -120,10 +122,10 @@ func listNewKeys(current *protocol.Configuration, node *protocol.Member, nodeInd
 		}
 	}
 	if nodeIndex < len(current.Members) {
-		clearUsedKeys(&current.Members[nodeIndex]) // For an unchanged node, this avoids the scan.
+		clearUsedKeys(current.Members[nodeIndex]) // For an unchanged node, this avoids the scan.
 	}
 	for index := 0; index < len(current.Members) && slices.ContainsFunc(keys, isSet); index++ {
-		clearUsedKeys(&current.Members[index])
+		clearUsedKeys(current.Members[index])
 	}
 	return slices.DeleteFunc(keys, func(key protocol.PublicKey) bool { return !isSet(key) })
 }

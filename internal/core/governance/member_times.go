@@ -65,14 +65,14 @@ func (s *Session) recordMemberTimes(next *protocol.Configuration, isVoted bool) 
 		return &list[index]
 	}
 	for index := range next.Members {
-		after := &next.Members[index]
+		after := next.Members[index]
 		if index >= len(s.current.Members) {
 			if after.IsSecondary() {
 				loadTimes(after).ChangedAtMs = s.timeMs
 			}
 			continue
 		}
-		before := &s.current.Members[index]
+		before := s.current.Members[index]
 		isChanged := compareFields(before, after)
 		isChanged[fieldQuotaWeight] = false
 		if slices.Contains(isChanged[:], true) || (after.IsSecondary() && before.State != after.State) {

@@ -53,7 +53,7 @@ func compareFields(before, after *protocol.Member) (isChanged [fieldCount]bool) 
 
 func listChangedFields(current, next *protocol.Configuration) (keys []fieldKey) {
 	for index := range min(len(current.Members), len(next.Members)) {
-		for field, isChanged := range compareFields(&current.Members[index], &next.Members[index]) {
+		for field, isChanged := range compareFields(current.Members[index], next.Members[index]) {
 			if isChanged {
 				keys = append(keys, fieldKey{protocol.MemberIndex(index), nodeField(field)})
 			}
@@ -97,8 +97,8 @@ func CheckOverwrites(epochs []*protocol.Configuration, change *Change, mayHaveUp
 		ownerName := current.Members[key.node].GetOwnerName()
 		isProtected := key.field == fieldQuotaWeight || !change.replacesAdministrationKey(ownerName) || hasProposedAdministrationKey(epochs, change, ownerName)
 		for index, before := range epochs[:len(epochs)-1] {
-			isChanged := int(key.node) < len(before.Members) && compareFields(&before.Members[key.node], &epochs[index+1].Members[key.node])[key.field]
-			if isChanged && (isProtected || restoresKey(&before.Members[key.node], change, key.field) || !mayHaveUpdated(before.Number, ownerName)) {
+			isChanged := int(key.node) < len(before.Members) && compareFields(before.Members[key.node], epochs[index+1].Members[key.node])[key.field]
+			if isChanged && (isProtected || restoresKey(before.Members[key.node], change, key.field) || !mayHaveUpdated(before.Number, ownerName)) {
 				revisions = append(revisions, revision{fieldKey: key, isVoted: true})
 				break
 			}
@@ -140,7 +140,7 @@ func checkOverwrites(change *Change, current *protocol.Configuration, revisions 
 	}
 	overwrittenKeys := listOverwrittenFields(change, current)
 	for _, later := range revisions {
-		node := &current.Members[later.node]
+		node := current.Members[later.node]
 		if slices.Contains(overwrittenKeys, later.fieldKey) && (later.isVoted || !change.replacesAdministrationKey(node.GetOwnerName())) {
 			return fmt.Errorf("the proposal is outdated: the %s of %q has changed since it was opened, so propose the change again", fieldNames[later.field], node.Name)
 		}

@@ -56,8 +56,7 @@ func (s *Session) Finish() (State, *protocol.Configuration) {
 	if s.pruneRevisions(); s.current == s.initial {
 		return s.state, nil
 	}
-	// Every epoch stays in memory, so the copy drops the spare capacity.
-	s.current.Number, s.current.Members = s.initial.Number+1, slices.Clone(s.current.Members)
+	s.current.Number, s.current.Members = s.initial.Number+1, s.current.Members.ShareEqualMembers(s.initial.Members)
 	if s.initial.Number > s.network.GetCurrentEpoch().Number {
 		s.state.tentativeEpochs = append(s.state.tentativeEpochs, s.initial)
 	}
@@ -117,7 +116,7 @@ func (s *Session) revokePaymentKey(member protocol.MemberIndex) error {
 		return fmt.Errorf("the payment key of member %d is already revoked", member)
 	}
 	next := *s.current
-	next.Members = slices.Clone(next.Members)
+	next.Members = next.Members.Clone()
 	next.Members[member].Keys.Payment = protocol.PublicKey{}
 	s.setConfiguration(&next, false)
 	return nil

@@ -34,8 +34,8 @@ type MemberUpdate struct {
 	Update
 }
 
-func findNode(members []protocol.Member, name string) (index int) {
-	return slices.IndexFunc(members, func(member protocol.Member) bool { return member.Name == name })
+func findNode(members protocol.MemberList, name string) (index int) {
+	return slices.IndexFunc(members, func(member *protocol.Member) bool { return member.Name == name })
 }
 
 // findMember returns the member that a change may edit.
@@ -44,7 +44,7 @@ func findMember(configuration *protocol.Configuration, name string) (*protocol.M
 	if index < 0 || configuration.Members[index].State == protocol.MemberRemoved || configuration.Members[index].State == protocol.MemberSecondary {
 		return nil, fmt.Errorf("member %q does not exist or is removed", name)
 	}
-	return &configuration.Members[index], nil
+	return configuration.Members[index], nil
 }
 
 // FindSecondary returns a member's registered secondary node.
@@ -53,12 +53,11 @@ func FindSecondary(configuration *protocol.Configuration, memberName string, num
 	if index < 0 || configuration.Members[index].State != protocol.MemberSecondary {
 		return nil, fmt.Errorf("member %q has no secondary node %d", memberName, number)
 	}
-	return &configuration.Members[index], nil
+	return configuration.Members[index], nil
 }
 
-// applyTo edits next, which must own its slice of members.
+// applyTo edits next, whose members must be a clone.
 func (u *MemberUpdate) applyTo(next *protocol.Configuration) error {
-	next.Members = slices.Grow(next.Members, 1) // A registration must not invalidate the pointer to the member.
 	member, err := findMember(next, u.Member)
 	node := member
 	if err == nil && u.Secondary != 0 {
@@ -109,10 +108,10 @@ func (u *MemberUpdate) registerSecondary(next *protocol.Configuration, member *p
 	node := member.NewSecondary(u.Secondary, u.Address, u.IdentityKey, u.ConsensusKey)
 	index := findNode(next.Members, node.Name)
 	if index < 0 {
-		index, next.Members = len(next.Members), append(next.Members, node)
+		index, next.Members = len(next.Members), append(next.Members, nil)
 	}
-	next.Members[index] = node
-	return &next.Members[index], nil
+	next.Members[index] = &node
+	return next.Members[index], nil
 }
 
 // OmitCurrentValues returns u without the values that the named member already has in current, and without

@@ -26,7 +26,7 @@ func isRegisteredKey(configuration *protocol.Configuration, member protocol.Memb
 	if int(member) >= len(configuration.Members) {
 		return false
 	}
-	switch listed := &configuration.Members[member]; {
+	switch listed := configuration.Members[member]; {
 	case listed.State != protocol.MemberActive && listed.State != protocol.MemberSuspended:
 		return false
 	case kind == protocol.KindExpiryMarker && configuration.IsVersion4():

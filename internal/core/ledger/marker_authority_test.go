@@ -12,7 +12,7 @@ func TestIdentityKeySignsOnlyItsMembersExpiryMarkersInVersion2(t *testing.T) {
 	configuration := &protocoltest.NewVersion1Fixture(4, 4, 4).Genesis.Configuration
 	for number := 1; number <= 2; number++ {
 		keys := protocoltest.NewMember(protocol.MemberIndex(10 + number)).Keys
-		configuration.Members = append(configuration.Members, configuration.Members[1].NewSecondary(number, "", keys.Identity, keys.Consensus))
+		configuration.Members = append(configuration.Members, new(configuration.Members[1].NewSecondary(number, "", keys.Identity, keys.Consensus)))
 	}
 	configuration.Members[5].State = protocol.MemberRemoved
 	for _, configuration.ProtocolVersion = range []uint32{1, protocol.Version2} {

@@ -13,7 +13,7 @@ import (
 // fillPool lets the first memberCount of 400 members take all that they can in turn, and returns the item count of each.
 func fillPool(pool memoryPool, memberCount, itemSizeBytes int) []int {
 	const stepItemCount = 50
-	configuration := &protocol.Configuration{Members: slices.Repeat([]protocol.Member{protocoltest.NewMember(0)}, 400)}
+	configuration := &protocol.Configuration{Members: slices.Repeat(protocol.NewMemberList(protocoltest.NewMember(0)), 400)}
 	e := execution{layer: &layer{Diff: &Diff{Summary: &Summary{Configuration: configuration}}}}
 	itemCounts := make([]int, memberCount)
 	for member := range itemCounts {

@@ -161,7 +161,7 @@ func (c *chain) verifyRosters(network *protocol.Network, claimed *proof) error {
 	}
 	c.names = &protocol.Configuration{ProtocolVersion: committee.ProtocolVersion, Members: slices.Clip(c.base.Members), Currencies: slices.Clip(c.base.Currencies)}
 	for _, name := range roster.AddedMembers {
-		c.names.Members = append(c.names.Members, protocol.Member{Name: name})
+		c.names.Members = append(c.names.Members, &protocol.Member{Name: name})
 	}
 	for _, currency := range roster.AddedCurrencies {
 		c.names.Currencies = append(c.names.Currencies, protocol.Currency{Code: currency.Code, Exponent: currency.Exponent})

@@ -48,8 +48,8 @@ func compareConfigurations(previous, next *protocol.Configuration) (difference t
 		difference.Currencies = next.Currencies
 	}
 	for index := range next.Members {
-		if index >= len(previous.Members) || !isSameMember(&next.Members[index], &previous.Members[index]) {
-			difference.Members = append(difference.Members, next.Members[index])
+		if index >= len(previous.Members) || !isSameMember(next.Members[index], previous.Members[index]) {
+			difference.Members = append(difference.Members, *next.Members[index])
 		}
 	}
 	return difference
@@ -89,9 +89,9 @@ func applyTransition(network *protocol.Network, step *transition) (*protocol.Cer
 	}
 	for _, member := range step.Members {
 		if index, isFound := ended.FindNode(member.Name); isFound {
-			next.Members[index] = member
+			next.Members[index] = &member
 		} else {
-			next.Members = append(next.Members, member)
+			next.Members = append(next.Members, &member)
 		}
 	}
 	if actual, expected := next.ComputeHash(), certificate.Checkpoint.NextConfiguration; actual != expected {

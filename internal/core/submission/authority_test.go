@@ -37,7 +37,7 @@ func TestBatchesInFlightAreResentWhenAuthorityReturns(t *testing.T) {
 			addEpoch := func(change func(*protocol.Member)) {
 				next := protocoltest.NewFixture(60, 50, 50).Genesis.Configuration
 				next.Number = h.network.GetCurrentEpoch().Number + 1
-				change(&next.Members[routingMember])
+				change(next.Members[routingMember])
 				h.network.AddEpoch(&next)
 			}
 			// One transfer executes without authority, and the other is not signed yet.

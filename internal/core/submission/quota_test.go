@@ -19,7 +19,7 @@ func newQuotaQueueFixture(t testing.TB) *queueFixture {
 	genesis := protocoltest.NewFixture(8, 4, 4).Genesis
 	members := &genesis.Configuration.Members
 	(*members)[5].QuotaWeight = 1
-	*members = append(*members, (*members)[5].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+	*members = append(*members, new((*members)[5].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2})))
 	network := protocol.NewNetwork(genesis)
 	return &queueFixture{Queue: NewQueue(network, 0), t: t, limits: getBlockLimits(network)}
 }

@@ -43,7 +43,7 @@ func NewFixture(memberCount, producerCount, signerCount int) *Fixture {
 	for index := range memberCount {
 		member := NewMember(protocol.MemberIndex(index))
 		member.IsProducer, member.IsSigner = index < producerCount, index < signerCount
-		configuration.Members = append(configuration.Members, member)
+		configuration.Members = append(configuration.Members, &member)
 		fmt.Fprintf(balances, "%[1]s,usd,USD,%[2]s\n%[1]s,eur,EUR,%[2]s\n", member.Name, protocol.FormatAmount(OpeningBalance, 2))
 	}
 	return &Fixture{Balances: balances.Bytes(), Genesis: &protocol.Genesis{

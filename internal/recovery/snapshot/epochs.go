@@ -53,6 +53,7 @@ func (c *epochChain) addEncodedTransition(transition encodedTransition, trusted 
 	if next.Number != number+1 || next.ComputeHash() != certificate.Checkpoint.NextConfiguration {
 		return fmt.Errorf("the configuration after epoch %d is not canonical, or has the epoch %d", number, next.Number)
 	}
+	next.Members = next.Members.ShareEqualMembers(c.network.GetCurrentEpoch().Members)
 	c.addTrustedTransition(statestore.Transition{Certificate: certificate, Configuration: next})
 	return nil
 }

@@ -57,7 +57,7 @@ func TestStoredTransitionHasTheCanonicalEncoding(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.extendChain(9)
 	configuration := *cluster.diffs[8].Configuration
-	configuration.Members = append([]protocol.Member{{Name: "<a&b>\u2028\"\u00e9", BIC: "B", ClearingID: "C", State: protocol.MemberRemoved, QuotaWeight: 2}}, configuration.Members...)
+	configuration.Members = append(protocol.MemberList{{Name: "<a&b>\u2028\"\u00e9", BIC: "B", ClearingID: "C", State: protocol.MemberRemoved, QuotaWeight: 2}}, configuration.Members...)
 	configuration.Currencies = append([]protocol.Currency{{Code: configuration.Currencies[0].Code, Issuers: []protocol.Issuer{{Member: "a", CapMinorUnits: 1}}}}, configuration.Currencies...)
 	transition := statestore.Transition{Certificate: cluster.signCertificate(cluster.diffs[8]), Configuration: &configuration}
 	require.Equal(t, string(statestore.AppendTransitions(nil, []statestore.Transition{transition})), string(encodeTransition(transition).appendTo([]byte{1})))

@@ -13,7 +13,7 @@ func TestSecondaryNodesReceiveShardsButAreTheLastRelayCandidates(t *testing.T) {
 	configuration := &protocoltest.NewFixture(memberCount, 4, 4).Genesis.Configuration
 	for number := range protocol.MaxSecondaryCount {
 		node := protocoltest.NewMember(protocol.MemberIndex(memberCount + number))
-		configuration.Members = append(configuration.Members, configuration.Members[0].NewSecondary(number+1, node.Address, node.Keys.Identity, node.Keys.Consensus))
+		configuration.Members = append(configuration.Members, new(configuration.Members[0].NewSecondary(number+1, node.Address, node.Keys.Identity, node.Keys.Consensus)))
 	}
 	epoch, expected := protocol.NewEpoch(protocol.Hash{}, configuration), []protocol.MemberIndex{memberCount, memberCount + 1}
 	for slot := range protocol.Slot(20) {

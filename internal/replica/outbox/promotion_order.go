@@ -75,7 +75,7 @@ func (m *Machine) hasPromotionAfter(member protocol.MemberIndex, slot protocol.S
 			break
 		}
 		primaryKey := next.GetMemberKeys(member).Identity
-		if slices.ContainsFunc(previous.Members, func(node protocol.Member) bool { return node.IsSecondary() && node.Keys.Identity == primaryKey }) {
+		if slices.ContainsFunc(previous.Members, func(node *protocol.Member) bool { return node.IsSecondary() && node.Keys.Identity == primaryKey }) {
 			return true
 		}
 		next = previous.Configuration

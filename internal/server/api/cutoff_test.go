@@ -23,7 +23,7 @@ type cutoffFixture struct {
 
 func newCutoffFixture(t *testing.T) cutoffFixture {
 	fixture := protocoltest.NewFixture(5, 5, 5)
-	member := &fixture.Genesis.Configuration.Members[0]
+	member := fixture.Genesis.Configuration.Members[0]
 	member.IsProducer, member.IsSigner = false, false
 	ledger := apitest.NewLedgerFrom(t, 2, fixture)
 	return cutoffFixture{ledger, t, ledger.AddRestartableNode()}

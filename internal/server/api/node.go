@@ -117,7 +117,7 @@ func (s *server) describeNetwork() (client.Network, error) {
 	return network, nil
 }
 
-func describeMember(index int, member protocol.Member) client.Member {
+func describeMember(index int, member *protocol.Member) client.Member {
 	description := client.Member{
 		Index: index, Name: member.Name, Region: member.Region, BIC: member.BIC, ClearingID: member.ClearingID,
 		State: cmp.Or(string(member.State), "active"), IsProducer: member.IsProducer, IsSigner: member.IsSigner,

@@ -108,6 +108,6 @@ func (s *server) describeStatementLine(line *statestore.StatementLine, currency 
 }
 
 func (s *server) describeAgent(index protocol.MemberIndex) iso20022.Agent {
-	member := &s.Network.GetCurrentEpoch().Members[index]
+	member := s.Network.GetCurrentEpoch().Members[index]
 	return paymentfile.DescribeAgent(member.Name, member.BIC, member.ClearingID)
 }

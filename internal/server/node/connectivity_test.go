@@ -90,7 +90,7 @@ func TestSecondaryBehindItsCutOffPrimaryStaysUnready(t *testing.T) {
 	members := &fixture.Genesis.Configuration.Members
 	for number, index := range []protocol.MemberIndex{secondary, thirdNode} {
 		own := protocoltest.NewMember(index)
-		*members = append(*members, (*members)[primary].NewSecondary(number+1, own.Address, own.Keys.Identity, own.Keys.Consensus))
+		*members = append(*members, new((*members)[primary].NewSecondary(number+1, own.Address, own.Keys.Identity, own.Keys.Consensus)))
 	}
 	var isSplit atomic.Bool
 	c := startFixtureCluster(t, fixture, func(self protocol.MemberIndex, config *Config) {

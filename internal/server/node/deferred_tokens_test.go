@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -16,14 +15,14 @@ import (
 
 func TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts(t *testing.T) {
 	const secondary = 4
-	for name, changeEpoch := range map[string]func(members []protocol.Member){
-		"unchanged":              func([]protocol.Member) {},
-		"removed":                func(members []protocol.Member) { members[secondary].State = protocol.MemberRemoved },
-		"replaced":               func(members []protocol.Member) { members[secondary].Keys.Identity = protocol.PublicKey{4} },
-		"new administration key": func(members []protocol.Member) { members[0].Keys.Administration = protocol.PublicKey{3} },
+	for name, changeEpoch := range map[string]func(members protocol.MemberList){
+		"unchanged":              func(protocol.MemberList) {},
+		"removed":                func(members protocol.MemberList) { members[secondary].State = protocol.MemberRemoved },
+		"replaced":               func(members protocol.MemberList) { members[secondary].Keys.Identity = protocol.PublicKey{4} },
+		"new administration key": func(members protocol.MemberList) { members[0].Keys.Administration = protocol.PublicKey{3} },
 	} {
 		genesis, isCurrent := protocoltest.NewFixture(4, 4, 4).Genesis, false
-		genesis.Configuration.Members = append(genesis.Configuration.Members, genesis.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+		genesis.Configuration.Members = append(genesis.Configuration.Members, new(genesis.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2})))
 		openStore := func() *tokenstore.Store {
 			store, err := tokenstore.Open(tokenstore.Config{
 				FS: vfs.NewMem(), Directory: "tokens", RootSecret: "secret", GetTime: time.Now, GetLedgerTime: time.Now, IsCurrent: func() bool { return isCurrent },
@@ -62,7 +61,7 @@ func TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts(t *te
 		require.NoError(t, err, name)
 
 		next := genesis.Configuration
-		next.Number, next.Members = 1, slices.Clone(next.Members)
+		next.Number, next.Members = 1, next.Members.Clone()
 		changeEpoch(next.Members)
 		n.network.AddEpoch(&next)
 		isCurrent = true

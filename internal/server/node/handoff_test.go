@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -92,9 +91,9 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 }
 
 // addKeyEpoch starts an epoch in which changeKeys has modified the members.
-func addKeyEpoch(network *protocol.Network, changeKeys func([]protocol.Member)) {
+func addKeyEpoch(network *protocol.Network, changeKeys func(protocol.MemberList)) {
 	next := *network.GetCurrentEpoch().Configuration
-	next.Number, next.Members = next.Number+1, slices.Clone(next.Members)
+	next.Number, next.Members = next.Number+1, next.Members.Clone()
 	changeKeys(next.Members)
 	network.AddEpoch(&next)
 }
@@ -111,7 +110,7 @@ func newTransitions(endSlots ...protocol.Slot) []statestore.Transition {
 func TestOnlyFormerIdentityKeysOfTheMemberCountAsReplaced(t *testing.T) {
 	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	first := network.GetCurrentEpoch().Members
-	addKeyEpoch(network, func(members []protocol.Member) {
+	addKeyEpoch(network, func(members protocol.MemberList) {
 		for index := range byte(2) {
 			members[index].Keys.Identity, members[index].Keys.Payment = protocol.PublicKey{1, index}, protocol.PublicKey{2, index}
 		}
@@ -129,7 +128,7 @@ func TestHandoffPeriodStartsWithTheReplacementAndEnds(t *testing.T) {
 	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	replaced := network.GetCurrentEpoch().Members[0]
 	for _, index := range []byte{1, 0, 2} {
-		addKeyEpoch(network, func(members []protocol.Member) { members[index].Keys.Identity = protocol.PublicKey{1, index} })
+		addKeyEpoch(network, func(members protocol.MemberList) { members[index].Keys.Identity = protocol.PublicKey{1, index} })
 	}
 	n, transitions := &node{network: network}, newTransitions(1000, replacementSlot, 3000)
 	n.Member = replaced.Name

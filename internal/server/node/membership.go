@@ -71,7 +71,7 @@ func (n *node) checkMembership() error {
 	if int(n.self) >= len(epoch.Members) {
 		return nil
 	}
-	member := &epoch.Members[n.self]
+	member := epoch.Members[n.self]
 	if member.GetOwnerName() != n.Member {
 		return fmt.Errorf("epochs_file gives member %q the index %d, which is %q in epoch %d: export the file again and start with an empty data directory",
 			n.Member, n.self, member.Name, epoch.Number)

@@ -22,7 +22,7 @@ func startClusterWithSecondary(t *testing.T) (c *testCluster, primary, secondary
 
 func startFixtureClusterWithSecondary(t *testing.T, fixture *protocoltest.Fixture) (c *testCluster, primary, secondary *testNode) {
 	members, own := &fixture.Genesis.Configuration.Members, protocoltest.NewMember(testSignerCount)
-	*members = append(*members, (*members)[0].NewSecondary(1, own.Address, own.Keys.Identity, own.Keys.Consensus))
+	*members = append(*members, new((*members)[0].NewSecondary(1, own.Address, own.Keys.Identity, own.Keys.Consensus)))
 	c = startFixtureCluster(t, fixture, func(member protocol.MemberIndex, config *Config) {
 		if member == testSignerCount {
 			config.Member, config.Keys.Payment, config.Keys.Memo = "member-000", new(protocoltest.GetSeed(0, "payment")), [][32]byte{protocoltest.GetSeed(0, "memo")}

@@ -22,7 +22,7 @@ func startClusterWithSecondaryOf(t *testing.T, owner protocol.MemberIndex) *test
 	t.Parallel()
 	fixture := protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)
 	members, own := &fixture.Genesis.Configuration.Members, protocoltest.NewMember(testSecondary)
-	*members = append(*members, (*members)[owner].NewSecondary(1, own.Address, own.Keys.Identity, own.Keys.Consensus))
+	*members = append(*members, new((*members)[owner].NewSecondary(1, own.Address, own.Keys.Identity, own.Keys.Consensus)))
 	return startFixtureCluster(t, fixture, func(member protocol.MemberIndex, config *Config) {
 		if member == testSecondary {
 			config.Member = protocoltest.NewMember(owner).Name

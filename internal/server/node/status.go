@@ -42,9 +42,9 @@ func (n *node) publishStatus(now time.Time) {
 	if previous != nil && previous.epoch == snapshot.epoch {
 		snapshot.membershipProblems = previous.membershipProblems
 	} else if int(n.member) < len(snapshot.epoch.Members) {
-		snapshot.membershipProblems = listMembershipProblems(&snapshot.epoch.Members[n.member], &n.Keys)
+		snapshot.membershipProblems = listMembershipProblems(snapshot.epoch.Members[n.member], &n.Keys)
 		if int(n.self) < len(snapshot.epoch.Members) {
-			snapshot.membershipProblems = append(snapshot.membershipProblems, listProducerProblems(&snapshot.epoch.Members[n.self], &n.Keys)...)
+			snapshot.membershipProblems = append(snapshot.membershipProblems, listProducerProblems(snapshot.epoch.Members[n.self], &n.Keys)...)
 		}
 	}
 	snapshot.committedAt, snapshot.committedHeight = now, n.state.GetHead().Height
@@ -167,7 +167,7 @@ func (n *node) GetStatus() api.NodeStatus {
 func (n *node) GetPeers() []api.PeerStatus {
 	var peers []api.PeerStatus
 	for _, peer := range n.transport.GetPeers() {
-		member := &n.network.GetPeerEpoch().Members[peer.Member]
+		member := n.network.GetPeerEpoch().Members[peer.Member]
 		capabilities, _ := n.transport.GetCapabilities(peer.Member)
 		peers = append(peers, api.PeerStatus{
 			Member: member.Name, Region: member.Region, Address: member.Address, IsConnected: peer.IsLive, LastError: peer.LastError,

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 func TestNodeThatAReplacedAdministrationKeyRegisteredSharesTokensOnlyWithTheMemoKey(t *testing.T) {
 	const secondary = 4
 	genesis, secondaryKey := protocoltest.NewFixture(4, 4, 4).Genesis, protocol.PublicKey{1}
-	genesis.Configuration.Members = append(genesis.Configuration.Members, genesis.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", secondaryKey, protocol.PublicKey{2}))
+	genesis.Configuration.Members = append(genesis.Configuration.Members, new(genesis.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", secondaryKey, protocol.PublicKey{2})))
 	network := protocol.NewNetwork(genesis)
 	keyring, err := memo.NewKeyring(network, 0, [][32]byte{protocoltest.GetSeed(0, "memo")})
 	require.NoError(t, err)
@@ -47,7 +46,7 @@ func TestNodeThatAReplacedAdministrationKeyRegisteredSharesTokensOnlyWithTheMemo
 	require.True(t, importsToken(), "a node of release 0.2.0 sends no proof")
 
 	next := genesis.Configuration
-	next.Number, next.Members = 1, slices.Clone(next.Members)
+	next.Number, next.Members = 1, next.Members.Clone()
 	next.Members[0].Keys.Administration = protocol.PublicKey{3}
 	network.AddEpoch(&next)
 	require.False(t, importsToken())

@@ -20,8 +20,8 @@ func runBesideRelease030(t *testing.T, test func(t *testing.T, c *cluster, node 
 	synctest.Test(t, func(t *testing.T) {
 		founding := protocoltest.NewVersion3Fixture(4, 4, 4)
 		members := &founding.Genesis.Configuration.Members
-		*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1",
-			protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey()))
+		*members = append(*members, new((*members)[0].NewSecondary(1, "127.0.0.1:1",
+			protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey())))
 		c := newClusterFrom(t, founding)
 		c.commitBlock(nil)
 		test(t, c, c.nodes[0])

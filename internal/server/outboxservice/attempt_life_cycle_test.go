@@ -1,7 +1,6 @@
 package outboxservice
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,7 +63,7 @@ func addSecondary(config *Config) {
 	genesis := *config.Network.Genesis
 	configuration := &genesis.Configuration
 	secondary := configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocoltest.GetSigner(9, "identity").GetPublicKey(), protocol.PublicKey{2})
-	configuration.Members = append(slices.Clone(configuration.Members), secondary)
+	configuration.Members = append(configuration.Members.Clone(), new(secondary))
 	config.Network = protocol.NewNetwork(&genesis)
 	config.Store.(*fixture).head = ledger.NewGenesisSummary(config.Network, nil)
 }
@@ -84,8 +83,8 @@ func TestRemovedSecondaryAcknowledgesNothingAndSendsClientsElsewhere(t *testing.
 			requireResults(t, f.submitOperations(paid, stranded), outbox.StatusPending, outbox.StatusPending)
 			removal := f.buildDiff(1, f.signBatch(paid))
 			removal.Configuration = new(*removal.Configuration)
-			removal.Configuration.Members = slices.Clone(removal.Configuration.Members)
-			change(&removal.Configuration.Members[secondaryIndex])
+			removal.Configuration.Members = removal.Configuration.Members.Clone()
+			change(removal.Configuration.Members[secondaryIndex])
 			f.HandleTentativeChain([]*ledger.Diff{removal})
 			requireResults(t, f.submitOperations(newTransfer(3, 5, 0)), outbox.ErrUndetermined)
 			commitSignal := f.GetCommitSignal()

@@ -31,7 +31,7 @@ func (f *fixture) commitMemberState(state protocol.MemberState) {
 	diff, commitSignal := f.buildDiff(11), f.GetCommitSignal()
 	diff.Configuration = new(*diff.Configuration)
 	diff.Configuration.Number++
-	diff.Configuration.Members = slices.Clone(diff.Configuration.Members)
+	diff.Configuration.Members = diff.Configuration.Members.Clone()
 	diff.Configuration.Members[0].State = state
 	f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})
 	receiveValue(f.t, commitSignal)

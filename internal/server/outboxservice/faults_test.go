@@ -1,7 +1,6 @@
 package outboxservice
 
 import (
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -64,7 +63,7 @@ func TestMissingPaymentKeyIsRetryableOnlyIfAnotherNodeCanPay(t *testing.T) {
 			config.PaymentSigner = protocoltest.GetSigner(0, "retired payment")
 			members := &config.Store.GetHead().Configuration.Members
 			if test.hasSecondary {
-				*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+				*members = append(*members, new((*members)[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2})))
 			}
 			if test.isRevoked {
 				(*members)[0].Keys.Payment = protocol.PublicKey{}
@@ -180,7 +179,7 @@ func TestBlockedWriteOfAnOutcomeHoldsNoRequest(t *testing.T) {
 			diff := f.buildDiff(11)
 			if !isUnknown { // A node stores the expiries of a removed member itself.
 				diff.Configuration = new(*diff.Configuration)
-				diff.Configuration.Members = slices.Clone(diff.Configuration.Members)
+				diff.Configuration.Members = diff.Configuration.Members.Clone()
 				diff.Configuration.Members[0].State = protocol.MemberRemoved
 			}
 			isBlocking.Store(true)

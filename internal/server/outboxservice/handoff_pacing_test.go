@@ -1,7 +1,6 @@
 package outboxservice
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,7 +63,7 @@ func TestIsolatedNodeOfSeveralNamesTheRepeatAtAnotherNode(t *testing.T) {
 		diff := f.buildDiff(1)
 		diff.Configuration = new(*diff.Configuration)
 		secondary := diff.Configuration.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2})
-		diff.Configuration.Members = append(slices.Clone(diff.Configuration.Members), secondary)
+		diff.Configuration.Members = append(diff.Configuration.Members.Clone(), new(secondary))
 		stranded := newTransfer(1, 5, 0)
 		requireResults(t, f.submitOperations(stranded), outbox.StatusPending)
 		requireError(t, nil, f.stopService())

@@ -49,7 +49,7 @@ func (f *fixture) commitPaymentKey(key protocol.PublicKey) {
 	diff := f.buildDiff(rotationSlot)
 	diff.Configuration = new(*diff.Configuration)
 	diff.Configuration.Number++
-	diff.Configuration.Members = slices.Clone(diff.Configuration.Members)
+	diff.Configuration.Members = diff.Configuration.Members.Clone()
 	diff.Configuration.Members[0].Keys.Payment = key
 	f.config.Network.AddEpoch(diff.Configuration)
 	f.HandleCommit([]*ledger.Diff{f.storeDiff(diff)})

@@ -142,7 +142,7 @@ func TestGapStartsAtTheAdmissionOfTheMember(t *testing.T) {
 	store := newGapFixture(t).store
 	store.background.Wait()
 	admission, lastGap := &store.head.Load().transitions[2], store.GetCoverage().Gaps[1]
-	admission.Configuration = &protocol.Configuration{Members: make([]protocol.Member, testMemberCount+1)}
+	admission.Configuration = &protocol.Configuration{Members: make(protocol.MemberList, testMemberCount+1)}
 	store.config.Self = testMemberCount
 	require.NoError(t, store.shortenGaps())
 	lastGap.FirstPosition, lastGap.FirstSlot = admission.Certificate.Checkpoint.LedgerSize, admission.Certificate.Checkpoint.Slot+1

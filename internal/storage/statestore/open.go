@@ -264,6 +264,7 @@ func (s *Store) replayRecord(location recordlog.Location, payload []byte) error 
 		return s.describeInvalidRecord(location, fmt.Errorf("the commit has parent %s, expected %s", record.parent, expected))
 	}
 	if record.configuration != nil {
+		record.configuration.Members = record.configuration.Members.ShareEqualMembers(s.GetHead().Configuration.Members)
 		s.config.Network.AddEpoch(record.configuration)
 	}
 	summary, err := ledger.DecodeSummary(record.summary, s.config.Network)

@@ -23,10 +23,10 @@ func AppendTransitions(buffer []byte, transitions []Transition) []byte {
 		delta := configurationDelta{Configuration: *transition.Configuration}
 		if previous != nil {
 			indexes := []int{}
-			delta.Members, delta.MemberIndexes = []protocol.Member{}, &indexes
+			delta.Members, delta.MemberIndexes = protocol.MemberList{}, &indexes
 			for index := range transition.Configuration.Members {
-				if member := &transition.Configuration.Members[index]; index >= len(previous.Members) || !reflect.DeepEqual(member, &previous.Members[index]) {
-					delta.Members, indexes = append(delta.Members, *member), append(indexes, index)
+				if member := transition.Configuration.Members[index]; index >= len(previous.Members) || !reflect.DeepEqual(member, previous.Members[index]) {
+					delta.Members, indexes = append(delta.Members, member), append(indexes, index)
 				}
 			}
 		}
@@ -41,7 +41,7 @@ func AppendTransitions(buffer []byte, transitions []Transition) []byte {
 
 // ReadTransitions decodes the result of AppendTransitions, or a list of whole configurations from before disk format 3.
 func ReadTransitions(reader *codec.Reader) []Transition {
-	var previousMembers []protocol.Member
+	var previousMembers protocol.MemberList
 	return codec.ReadList(reader, "transition count", math.MaxInt, func(reader *codec.Reader) Transition {
 		certificate, delta := protocol.ReadCertificate(reader), &configurationDelta{}
 		if err := protocol.DecodeJSON(reader.ReadBytes("configuration size", math.MaxInt), delta); err != nil {
@@ -54,8 +54,8 @@ func ReadTransitions(reader *codec.Reader) []Transition {
 	})
 }
 
-func applyMemberChanges(reader *codec.Reader, previous []protocol.Member, delta *configurationDelta) []protocol.Member {
-	members := append(make([]protocol.Member, 0, len(previous)+len(delta.Members)), previous...)
+func applyMemberChanges(reader *codec.Reader, previous protocol.MemberList, delta *configurationDelta) protocol.MemberList {
+	members := append(make(protocol.MemberList, 0, len(previous)+len(delta.Members)), previous...)
 	for changeIndex, index := range *delta.MemberIndexes {
 		switch {
 		case changeIndex >= len(delta.Members) || index < 0 || index > len(members):

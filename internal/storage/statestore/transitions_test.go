@@ -2,7 +2,6 @@ package statestore
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +16,7 @@ func TestStoredTransitionsGrowWithTheChangesAndNotWithTheMembers(t *testing.T) {
 	configuration, certificate := protocoltest.NewVersion1Fixture(100, 4, 4).Genesis.Configuration, newTestChain(t, 1, 1).commits[0].certificate
 	var transitions []Transition
 	for number := range 60 {
-		configuration.Number, configuration.Members = configuration.Number+1, slices.Clone(configuration.Members)
+		configuration.Number, configuration.Members = configuration.Number+1, configuration.Members.Clone()
 		switch number % 3 {
 		case 0:
 			configuration.Members[number].Address = fmt.Sprintf("127.0.0.1:%d", number+1)

@@ -37,7 +37,7 @@ func TestReadinessNeedsTheMembersOwnNodeAbleToSign(t *testing.T) {
 
 func TestPromotionNeedsASecondaryThatCouldSign(t *testing.T) {
 	state := &administration.State{Current: &protocoltest.NewFixture(4, 4, 4).Genesis.Configuration}
-	state.Current.Members = append(state.Current.Members, state.Current.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+	state.Current.Members = append(state.Current.Members, new(state.Current.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2})))
 	action := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{PromoteSecondary: 1}}
 	state.Node = client.GovernanceNode{Member: "member-000", Secondary: "member-000/1"}
 	require.NoError(t, state.CheckNode(0, action))

@@ -15,7 +15,7 @@ import (
 // checkUpdateAt checks an update of member-000, which has a secondary, through node.
 func checkUpdateAt(node client.GovernanceNode, update governance.Update) error {
 	state := &administration.State{Current: &protocoltest.NewFixture(4, 4, 4).Genesis.Configuration}
-	state.Current.Members = append(state.Current.Members, state.Current.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2}))
+	state.Current.Members = append(state.Current.Members, new(state.Current.Members[0].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2})))
 	state.Node = node
 	return state.CheckNode(0, governance.Action{Type: governance.ActionUpdate, Update: &update})
 }

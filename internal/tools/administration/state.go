@@ -79,7 +79,7 @@ func (s *State) FindChange(hash string) (*governance.Change, error) {
 
 // FindAdministrator returns the active member whose administration key is key.
 func (s *State) FindAdministrator(key protocol.PublicKey) (protocol.MemberIndex, error) {
-	index := slices.IndexFunc(s.Current.Members, func(member protocol.Member) bool {
+	index := slices.IndexFunc(s.Current.Members, func(member *protocol.Member) bool {
 		return member.Keys.Administration == key && member.State == protocol.MemberActive
 	})
 	if index < 0 {

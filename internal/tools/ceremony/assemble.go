@@ -32,9 +32,9 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 	}
 	configuration := protocol.Configuration{ProtocolVersion: protocol.LatestVersion, Parameters: terms.Parameters}
 	for _, descriptor := range descriptors {
-		configuration.Members = append(configuration.Members, descriptor.Member)
+		configuration.Members = append(configuration.Members, new(descriptor.Member))
 	}
-	slices.SortFunc(configuration.Members, func(a, b protocol.Member) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(configuration.Members, func(a, b *protocol.Member) int { return cmp.Compare(a.Name, b.Name) })
 	for _, currency := range slices.SortedFunc(slices.Values(terms.Currencies), compareCurrencies) {
 		currency.Issuers = slices.SortedFunc(slices.Values(currency.Issuers), func(a, b protocol.Issuer) int { return cmp.Compare(a.Member, b.Member) })
 		configuration.Currencies = append(configuration.Currencies, currency)

@@ -87,7 +87,7 @@ func (d *Devnet) openLayout(ctx context.Context) (err error) {
 		if layout.GetPlacement != nil && layout.GetPlacement(member).IsRemote {
 			continue
 		}
-		node, err := d.loadNode(ctx, &d.Genesis.Configuration.Members[member], layout.getNodeDirectory(member, memberCount))
+		node, err := d.loadNode(ctx, d.Genesis.Configuration.Members[member], layout.getNodeDirectory(member, memberCount))
 		if err != nil {
 			return fmt.Errorf("%s: %w", d.Genesis.Configuration.Members[member].Name, err)
 		}

@@ -91,7 +91,7 @@ func (l *Layout) buildGenesis(placements []Placement, keys []config.PrivateKeys,
 	configuration := protocol.Configuration{ProtocolVersion: cmp.Or(l.ProtocolVersion, protocol.LatestVersion), Parameters: *l.Parameters, Currencies: currencies}
 	for member, placement := range placements[:l.NodeCount] {
 		description := l.DescribeMember(member)
-		configuration.Members = append(configuration.Members, protocol.Member{
+		configuration.Members = append(configuration.Members, &protocol.Member{
 			Name: description.Member, Region: description.Region, IsProducer: description.IsProducer, IsSigner: description.IsSigner,
 			Address: placement.PeerAddress, BIC: getBIC(member), Keys: keys[member].GetPublicKeys(),
 		})
@@ -99,7 +99,7 @@ func (l *Layout) buildGenesis(placements []Placement, keys []config.PrivateKeys,
 	}
 	for member, placement := range placements[l.NodeCount:] {
 		nodeKeys := keys[l.NodeCount+member].GetPublicKeys()
-		configuration.Members = append(configuration.Members, configuration.Members[member].NewSecondary(1, placement.PeerAddress, nodeKeys.Identity, nodeKeys.Consensus))
+		configuration.Members = append(configuration.Members, new(configuration.Members[member].NewSecondary(1, placement.PeerAddress, nodeKeys.Identity, nodeKeys.Consensus)))
 	}
 	return &protocol.Genesis{
 		FormatVersion: protocol.GenesisFormatVersion, Name: "devnet", StartTime: l.StartTime.UTC().Truncate(time.Millisecond),
@@ -140,7 +140,7 @@ func (l *Layout) readBalances(rules ceremony.BalanceRules) (*ceremony.Balances, 
 
 // CountMembers returns the number of a devnet's primary nodes, which precede its secondary ones.
 func CountMembers(genesis *protocol.Genesis) int {
-	return len(slices.DeleteFunc(slices.Clone(genesis.Configuration.Members), func(node protocol.Member) bool { return node.IsSecondary() }))
+	return len(slices.DeleteFunc(slices.Clone(genesis.Configuration.Members), func(node *protocol.Member) bool { return node.IsSecondary() }))
 }
 
 // checkGenesis compares the fields of l that are set with a stored genesis.

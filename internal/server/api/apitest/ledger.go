@@ -67,8 +67,8 @@ func NewLedgerWithSecondaryAt(t testing.TB, startTime time.Time) *Ledger {
 // NewLedgerWithSecondaryFrom is NewLedgerWithSecondaryAt with the genesis of fixture, to which it adds the secondary.
 func NewLedgerWithSecondaryFrom(t testing.TB, startTime time.Time, fixture *protocoltest.Fixture) *Ledger {
 	members := &fixture.Genesis.Configuration.Members
-	*members = append(*members, (*members)[0].NewSecondary(1, "127.0.0.1:1",
-		protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey()))
+	*members = append(*members, new((*members)[0].NewSecondary(1, "127.0.0.1:1",
+		protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey())))
 	l := newLedger(t, 1, startTime, fixture)
 	l.Nodes = append(l.Nodes, l.startNode(0))
 	t.Cleanup(l.stopGoroutines) // It must precede the cleanups of that node.

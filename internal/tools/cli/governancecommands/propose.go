@@ -102,7 +102,7 @@ func (f *changeFlags) addRoles(change *governance.Change, current *protocol.Conf
 }
 
 func findMember(current *protocol.Configuration, name string) (index int) {
-	return slices.IndexFunc(current.Members, func(member protocol.Member) bool { return member.Name == name })
+	return slices.IndexFunc(current.Members, func(member *protocol.Member) bool { return member.Name == name })
 }
 
 func resolveRole(name string, hasRole bool, added, removed []string) (bool, error) {

@@ -40,7 +40,7 @@ func newPromotionFixture(t *testing.T) promotionFixture {
 
 func newPromotionFixtureFrom(t *testing.T, fixture *protocoltest.Fixture) promotionFixture {
 	members, node := &fixture.Genesis.Configuration.Members, protocoltest.NewMember(50)
-	*members = append(*members, (*members)[promotingMember].NewSecondary(1, node.Address, node.Keys.Identity, node.Keys.Consensus))
+	*members = append(*members, new((*members)[promotingMember].NewSecondary(1, node.Address, node.Keys.Identity, node.Keys.Consensus)))
 	return promotionFixture{apitest.NewLedgerFrom(t, 2, fixture), t}
 }
 

@@ -109,7 +109,7 @@ func formatChangedRoles(state *administration.State, hash string) string {
 	var text strings.Builder
 	for _, roles := range change.Roles {
 		if index := findMember(state.Current, roles.Member); index >= 0 {
-			if member := &state.Current.Members[index]; member.IsProducer != roles.IsProducer || member.IsSigner != roles.IsSigner {
+			if member := state.Current.Members[index]; member.IsProducer != roles.IsProducer || member.IsSigner != roles.IsSigner {
 				fmt.Fprintf(&text, "  New roles of %s: producer %t, signer %t\n", roles.Member, roles.IsProducer, roles.IsSigner)
 			}
 		}

@@ -102,7 +102,7 @@ func completeFromConfiguration(file *config.File, directory string, configuratio
 		return err
 	}
 	identity, members := protocol.NewSigner(seed).GetPublicKey(), configuration.Members
-	index := slices.IndexFunc(members, func(member protocol.Member) bool {
+	index := slices.IndexFunc(members, func(member *protocol.Member) bool {
 		return member.Keys.Identity == identity && member.State != protocol.MemberRemoved
 	})
 	if index < 0 {
