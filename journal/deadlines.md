@@ -31,3 +31,9 @@ The anchor rule had been tried for version 3 and undone, because a decision just
 the start of a stall. Version 4 separates them: the policy's timeout is a minimum for the creditor, and `settle_by` a maximum for the debtor.
 
 The model test's anchors were all 11 to 13 s old, so under the new rule its workload had no timeout at all. Its check of coverage reported that, and half of its blocks now have a recent anchor.
+
+## A stall counted twice
+
+`mixed-faults` found 14 reservations that stayed open 8.6 s longer than it allows. In a stall, execution subtracted the anchor's age from a clock that was already paused since that anchor.
+The clock thus ran backward, and a timeout that the last checkpoint had passed waited for the end of the stall. Only the slots after the last pause are subtracted now. The model had
+the same formula, so it did not find this. A directed test reproduces it; that it caused those 14 is inferred from the schedule.

@@ -48,4 +48,4 @@ The first run of `mixed-faults` (7 members, 200 transfers/s in bulk, 304,931 res
 
 - `tentative`: an expired entry had a final event but no tentative one. The node now sends both.
 - `acknowledged`: 11 transfers never got an outcome. Another member's node had acknowledged their batch, and its payment key was then revoked. That node can neither
-  record the expiry nor [forward the batch](expiry-as-outcome.md). The check is unchanged.
+  record the expiry nor [forward the batch](expiry-as-outcome.md). It now responds with 409, after which the check cancels the ID and requires its outcome at that node.

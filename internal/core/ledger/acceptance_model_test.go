@@ -32,12 +32,13 @@ type modelEntry struct {
 // acceptanceModel is the naive ledger of protocol version 2, with one account per member. It keeps every
 // entry and transfer, so it decodes no payload and verifies no proof.
 type acceptanceModel struct {
-	slot      protocol.Slot
-	balances  [modelMemberCount]uint64
-	policies  [modelMemberCount]protocol.AccountPolicy
-	transfers []modelTransfer
-	entries   []modelEntry
-	leaves    []protocol.Hash
+	lastStalledSlot protocol.Slot
+	slot            protocol.Slot
+	balances        [modelMemberCount]uint64
+	policies        [modelMemberCount]protocol.AccountPolicy
+	transfers       []modelTransfer
+	entries         []modelEntry
+	leaves          []protocol.Hash
 	// extensionSlots has, for each ledger size at which a chain block ended, the slot of the next entry.
 	extensionSlots         map[int]protocol.Slot
 	isVersion3, isVersion4 bool
@@ -59,12 +60,12 @@ func (m *acceptanceModel) advanceTo(slot, lastRunningSlot protocol.Slot) (releas
 	m.refundableSlotCount += runningSlotCount
 	if m.isVersion3 && slot > lastRunningSlot {
 		runningSlotCount -= min(m.refundableSlotCount, maxAnchorAgeSlots)
-		m.refundableSlotCount = 0
+		m.refundableSlotCount, m.lastStalledSlot = 0, slot
 	}
 	m.slot, m.extensionSlots[len(m.leaves)] = slot, slot
 	anchorAgeSlots := 0 // In protocol version 4, the anchor must have passed the deadline.
 	if m.isVersion4 {
-		anchorAgeSlots = int(slot) - (int(lastRunningSlot) - maxAnchorAgeSlots)
+		anchorAgeSlots = int(slot) - max(int(lastRunningSlot)-maxAnchorAgeSlots, int(m.lastStalledSlot))
 	}
 	for index := range m.transfers {
 		transfer := &m.transfers[index]

@@ -75,3 +75,15 @@ func TestShortTimeoutNeitherFiresInAStallNorIsUsedByIt(t *testing.T) {
 		require.Equal(t, elapsedSeconds > timeoutSeconds+anchorAgeSeconds, hasTimeout, "%d s after the stall", elapsedSeconds)
 	}
 }
+
+func TestTimeoutThatTheLastCheckpointPassedDoesNotWaitForTheEndOfAStall(t *testing.T) {
+	const timeoutSeconds, outageSeconds = 5, 13
+	chain := newFiveMemberChain(t)
+	second := chain.Network.Timing.CountSlots(1000)
+	chain.CommitOperations(protocoltest.NewPolicy(0, 2, requireAcceptance(timeoutSeconds)))
+	chain.AnchorSlot = chain.CommitOperations(newTransfer(1, 1, 2, 5)).Checkpoint.Slot
+	lastCheckpoint := chain.CommitBlock(timeoutSeconds*second + 1)
+	require.Empty(t, lastCheckpoint.Timeouts)
+	chain.AnchorSlot = lastCheckpoint.Checkpoint.Slot
+	require.Len(t, chain.CommitBlock(outageSeconds*second).Timeouts, 1)
+}

@@ -91,7 +91,8 @@ func (e *execution) listOverdueKeys() (keys []protocol.OperationKey) {
 	clock := e.getReservationClock()
 	if e.layer.Configuration.IsVersion4() { // The anchor stops at the start of a stall, maxAnchorAgeMs before the clock is paused.
 		header := e.layer.Blocks[len(e.layer.Blocks)-1].Header
-		clock -= min(clock, uint64(header.Slot-header.Anchor.Slot))
+		// The clock already omits the slots from the anchor to the end of the last pause.
+		clock -= min(clock, uint64(header.Slot)-max(uint64(header.Anchor.Slot), records.GetNumber(tableClock, lastPausedSlotKey)))
 	}
 	appendKeys(tableDeadlines, clock)
 	return keys
