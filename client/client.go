@@ -300,6 +300,7 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 		return nil, err
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
+	httpRequest.Header.Set("User-Agent", "lindqvist-go") // A node recognizes the clients of releases up to 0.3.0 by Go's default.
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
 	}

@@ -26,6 +26,7 @@ type EqualPayment struct {
 	Position  uint64    `json:"position"`
 	Time      time.Time `json:"time" doc:"The ledger time at which it was paid or reserved."`
 	HasOrigin bool      `json:"has_origin" doc:"False if it was sent without a duplicate_check, as all payments were before protocol version 4."`
+	RetriedID string    `json:"retried_id,omitzero" format:"uuid" doc:"The equal attempt, if that is unpaid and id is its retry. A retry can have other content."`
 }
 
 // String returns a predicate for the refused transfer.
@@ -33,6 +34,10 @@ func (p EqualPayment) String() string {
 	verb := "paid"
 	if p.Status == StatusReserved {
 		verb = "reserved"
+	}
+	if p.RetriedID != "" {
+		return fmt.Sprintf("equals the unpaid attempt %s, whose retry %s was %s at %s, possibly with other content",
+			p.RetriedID, p.ID, verb, p.Time.UTC().Format(time.RFC3339))
 	}
 	return fmt.Sprintf("equals payment %s, which was %s at %s", p.ID, verb, p.Time.UTC().Format(time.RFC3339))
 }

@@ -39,8 +39,8 @@ and payments from before version 4 need no second mechanism.
 - Rows with stated IDs have keys of their own. Otherwise each of a member's identical rows would read all the others of five days.
 - The search stops at the latest payment. The `MsgId` is in a second key, so that "at any age" reads no years of a standing order.
 - An old payment has no origin. It counts as derived unless its memo has a UETR or its ID is no UUIDv4. So a CSV file with new IDs and old content needs the flag for five days after the activation.
-- A row that was signed on version 3 can execute after the activation. The history therefore treats the following `max_lifetime_ms` as old too. Execution cannot tell such a row from a plain transfer,
-  so a variant that is paid while it is still pending is not detected, as in 0.3.0.
+- A row that was signed on version 3 can execute after the activation. The history therefore treats the following `max_lifetime_ms` as old too.
+  Execution compares it [by its public fields](bug-row-pending-at-activation.md).
 - Pending rows are not searched. That would cover only one node's outbox, and execution rejects the second row anyway. The outbox's check of returns in transit is deleted for the same reason.
 
 A return's digest is its original's position, without a key. The position is public, and a node that lacks a memo key can still return money.

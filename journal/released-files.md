@@ -19,8 +19,7 @@ Released Go clients must keep working, and the commands send nothing that names 
 The third and fourth are combined. A CSV file gets a second note under the empty reference, which 0.2.0 and 0.3.0 check under any spelling, and which is the default of 0.1.0.
 A message does not, since that ID would confirm a guessed `EndToEndId`. Tests run the three released executables.
 
-**What remains.** The test first expected 0.1.0 to refuse another case of the reference, and it paid. That release takes each spelling for a new file, and sends plain transfers that no node can
-tell from any other client's. The same holds if it gets a message without its reference, or a file without its first row.
+The notes miss 0.1.0 under another spelling, and all three commands once IDs are added. The node therefore also [checks requests of their form](bug-rollback-pays-file-twice.md#in-protocol-version-4).
 
 ## Continuing their files
 

@@ -1,8 +1,11 @@
 package paymentfile
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -17,6 +20,25 @@ const equalPaymentAdvice = "If these are the same payments, send the original fi
 // hasFingerprints reports whether the operations of f get a DuplicateCheck.
 func (f *File) hasFingerprints() bool {
 	return f.getKind() == protocol.KindTransfer && f.network.ProtocolVersion >= protocol.Version4
+}
+
+// addVersion3Checks gives the transfers a DuplicateCheck in protocol version 3 too, because the activation can precede their
+// submission. A node of release 0.3.0 would refuse that field, and lacks the search.
+func (p *Plan) addVersion3Checks(ctx context.Context) error {
+	index := slices.IndexFunc(p.Results, func(result Result) bool { return result.Status == StatusUnsent })
+	if index < 0 || p.file.getKind() != protocol.KindTransfer || p.file.hasFingerprints() || p.file.options.IsDryRun {
+		return nil
+	}
+	_, err := p.findEqualPayments(ctx, []int{index})
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && (problem.Status == http.StatusNotFound || problem.Status == http.StatusMethodNotAllowed) {
+		return nil
+	}
+	for index := range p.requests { // The submission reports any other error.
+		if p.file.Payments[index].ordinal == 0 {
+			p.requests[index].DuplicateCheck = p.history.newDuplicateCheck(p.file, index)
+		}
+	}
+	return nil
 }
 
 // newDuplicateCheck returns the check of the transfer at index. All rows without an ID of one reference have one origin.
@@ -57,7 +79,7 @@ func (p *Plan) checkEqualPayments(ctx context.Context) error {
 	for _, payment := range payments {
 		description := payment.String()
 		if p.file.options.OmitsEarlierContent {
-			description = "equals payment " + payment.ID
+			description = "equals payment " + cmp.Or(payment.RetriedID, payment.ID)
 		}
 		p.addEqualPayment(indexes[payment.Index], "it "+description)
 	}

@@ -81,7 +81,9 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, tru
 	}
 	paymentCount := len(file.Payments)
 	plan := &Plan{file: file, node: node, data: data, Results: make([]Result, paymentCount), requests: make([]client.TransferRequest, paymentCount)}
-	for _, runCheck := range []func(context.Context) error{plan.assignIDs, plan.checkAccounts, plan.checkReference, plan.checkEqualPayments, plan.planManifest} {
+	for _, runCheck := range []func(context.Context) error{
+		plan.assignIDs, plan.checkAccounts, plan.checkReference, plan.checkEqualPayments, plan.addVersion3Checks, plan.planManifest,
+	} {
 		if err := runCheck(ctx); err != nil {
 			return nil, fmt.Errorf("nothing was sent: %w", err)
 		} else if plan.invalid.DefectCount > 0 {

@@ -17,6 +17,8 @@ type execution struct {
 	referenceTimeMs int64
 	// fingerprintKeys concatenates the keys that the chain block has written to tableFingerprints.
 	fingerprintKeys []byte
+	// activationSlot is the result of findActivationSlot.
+	activationSlot protocol.Slot
 	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
 	ownsAmounts bool
 	// entryBuckets is indexed by member. It and poolUsages are loaded on first use.
@@ -41,6 +43,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 		e.firstVersion3Slot = target.Records.GetFirstVersion3Slot(target.Checkpoint.Slot, target.FirstPosition)
 		e.ignoresMarkerKeys = HasOnlyVersion3Entries(e.firstVersion3Slot, e.windowStart)
 	}
+	e.activationSlot = e.findActivationSlot()
 	e.cursor.blocks = target.Blocks
 	if err := e.releaseOverdue(); err != nil {
 		return err

@@ -24,6 +24,7 @@ const (
 const (
 	fingerprintCountKey = "c" // The number of keys that tableFingerprintSlots lists.
 	evictedSlotKey      = "e" // The last slot whose fingerprints were evicted.
+	activationSlotKey   = "a" // The last slot of protocol version 3.
 )
 
 // fingerprintWrites summarizes the payments of one fingerprint. The zero value has none.
@@ -64,17 +65,21 @@ func (r *Records) CountFingerprints() uint64 {
 // applyTransfer is applyPostings, after the checks of the transfer's fingerprint.
 func (e *execution) applyTransfer(operation *protocol.Operation) protocol.Outcome {
 	if len(operation.Extensions) == 0 {
-		return e.applyPostings(operation)
+		return e.applyUncheckedTransfer(operation)
 	}
 	fingerprint, isPresent := operation.GetFingerprint()
 	if !isPresent {
-		return e.applyPostings(operation)
+		return e.applyUncheckedTransfer(operation)
 	}
 	// Equal payments have different digests under different keys.
 	if !fingerprint.AllowsEqual && int(fingerprint.KeyGeneration) != len(e.layer.Configuration.Members[operation.Member].Keys.Memo)-1 {
 		return protocol.OutcomeOutdatedFingerprint
 	}
-	return e.applyWithFingerprint(operation, fingerprint, false)
+	outcome := e.applyWithFingerprint(operation, fingerprint, false)
+	if e.mayExecuteVersion3Batch() && !fingerprint.AllowsEqual && !outcome.IsRejection() {
+		e.recordPublicFields(operation)
+	}
+	return outcome
 }
 
 // applyWithFingerprint is applyPostings, unless another origin has paid fingerprint after its CheckedSlot. With
@@ -91,19 +96,27 @@ func (e *execution) applyWithFingerprint(operation *protocol.Operation, fingerpr
 		return protocol.OutcomeOutdatedFingerprint
 	}
 	outcome := e.applyPostings(operation)
-	if outcome.IsRejection() || next == writes {
-		return outcome
-	}
-	e.setValue(tableFingerprints, key, next.encodeValue())
-	if writes.lastSlot != next.lastSlot {
-		e.fingerprintKeys = append(e.fingerprintKeys, key...)
+	if !outcome.IsRejection() {
+		e.replaceFingerprintWrites(key, writes, next)
 	}
 	return outcome
+}
+
+func (e *execution) replaceFingerprintWrites(key string, previous, next fingerprintWrites) {
+	if next != previous {
+		e.setValue(tableFingerprints, key, next.encodeValue())
+	}
+	if next.lastSlot != previous.lastSlot {
+		e.fingerprintKeys = append(e.fingerprintKeys, key...)
+	}
 }
 
 // storeFingerprints lists the chain block's fingerprints under its slot, and evicts those that are too old or too many.
 func (e *execution) storeFingerprints() {
 	slot, timing := e.layer.Checkpoint.Slot, e.network.Timing
+	if e.activationSlot > 0 && e.layer.Records.GetNumber(tableFingerprintTotals, activationSlotKey) == 0 {
+		e.setNumber(tableFingerprintTotals, activationSlotKey, uint64(e.activationSlot))
+	}
 	previousCount := e.layer.Records.CountFingerprints()
 	count := previousCount + uint64(len(e.fingerprintKeys)/fingerprintKeySizeBytes)
 	if count > previousCount {

@@ -24,6 +24,8 @@ type RouterConfig struct {
 	Peers                         protocol.PeerView
 	// MinCapacity is the total cost per second below which the load is never limited. Zero selects the default.
 	MinCapacity float64
+	// SelectReference, unless nil, returns the block that a new batch cites instead of the last final one.
+	SelectReference func(final protocol.Reference) protocol.Reference
 }
 
 // RouterStatistics holds the counters of a Router.
@@ -356,7 +358,11 @@ func (r *Router) signBatch(operations []protocol.Operation, extensions protocol.
 	if len(operations) == 0 {
 		return nil
 	}
-	batch, err := protocol.BuildExtendedBatch(r.config.Network.GenesisHash, r.signer.GetPublicKey(), r.final, extensions, operations,
+	reference := r.final
+	if r.config.SelectReference != nil {
+		reference = r.config.SelectReference(r.final)
+	}
+	batch, err := protocol.BuildExtendedBatch(r.config.Network.GenesisHash, r.signer.GetPublicKey(), reference, extensions, operations,
 		func(message []byte) (protocol.Signature, error) { return r.signer.Sign(message), nil })
 	if err != nil {
 		panic(fmt.Errorf("the router received operations that cannot be encoded as one batch: %w", err))

@@ -212,3 +212,14 @@ func (d *disk) StoreExpiries(operations []*protocol.Operation, checkpoint protoc
 	}
 	return nil
 }
+
+func (s outboxStore) GetLastVersion3Block() protocol.Reference {
+	for _, diff := range s.process.checker.chain {
+		if diff.Configuration.IsVersion4() && diff.Checkpoint.EndsEpoch() {
+			return protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}
+		} else if diff.Configuration.IsVersion4() {
+			break
+		}
+	}
+	return protocol.Reference{}
+}

@@ -15,8 +15,11 @@ const detailsMemoPrefix = MemoPrefix + `2,"message":"` + transferDefinition + `"
 type Identity struct {
 	MessageID, InstructionID, EndToEndID, TransactionID string
 	HasUETR                                             bool
-	// Customers has the names and accounts of Dbtr and Cdtr. It is nil for a memo of format 1, which may have shortened them.
-	Customers []string
+	// Customers has the names and accounts of Dbtr and Cdtr.
+	Customers [4]string
+	// Format1Customers is Customers in a memo of format 1, which omits an account that has only a proxy.
+	Format1Customers [4]string
+	IsFormat1        bool
 }
 
 // FindIdentity reports whether memo is a transaction of a pacs.008 message. It builds few elements, since it runs during commits.
@@ -45,16 +48,19 @@ func FindIdentity(memo []byte) (_ Identity, isFound bool) {
 		return Identity{}, false
 	}
 	transaction := &content.Transaction
+	debtor, debtorAccount := transaction.Debtor.GetValue("Nm"), getAccountID(transaction.DebtorAccount)
+	creditor, creditorAccount := transaction.Creditor.GetValue("Nm"), getAccountID(transaction.CreditorAccount)
 	return Identity{
 		MessageID:     strings.TrimSpace(cmp.Or(content.Group.MessageID, &Element{}).Text),
 		InstructionID: transaction.Identifiers.GetValue("InstrId"),
 		EndToEndID:    transaction.Identifiers.GetValue("EndToEndId"),
 		TransactionID: transaction.Identifiers.GetValue("TxId"),
 		HasUETR:       transaction.Identifiers.GetValue("UETR") != "",
-		Customers: []string{
-			transaction.Debtor.GetValue("Nm"), getAccountID(transaction.DebtorAccount),
-			transaction.Creditor.GetValue("Nm"), getAccountID(transaction.CreditorAccount),
+		Customers: [4]string{
+			debtor, cmp.Or(debtorAccount, transaction.DebtorAccount.GetValue("Prxy/Id")),
+			creditor, cmp.Or(creditorAccount, transaction.CreditorAccount.GetValue("Prxy/Id")),
 		},
+		Format1Customers: [4]string{debtor, debtorAccount, creditor, creditorAccount},
 	}, true
 }
 
@@ -63,14 +69,16 @@ func findFormat1Identity(memo string) (_ Identity, isFound bool) {
 	if decoded == nil {
 		return Identity{}, false
 	}
+	customers := [4]string{decoded.Details.DebtorName, decoded.Details.DebtorAccount, decoded.Details.CreditorName, decoded.Details.CreditorAccount}
 	return Identity{
+		Customers: customers, Format1Customers: customers, IsFormat1: true,
 		MessageID: strings.TrimSpace(decoded.MessageID), InstructionID: strings.TrimSpace(decoded.Details.InstructionID),
 		EndToEndID: strings.TrimSpace(decoded.Details.EndToEndID), TransactionID: strings.TrimSpace(decoded.Details.TransactionID),
 	}, true
 }
 
 func getAccountID(account *Element) string {
-	return cmp.Or(account.GetValue("Id/IBAN"), account.GetValue("Id/Othr/Id"), account.GetValue("Prxy/Id"))
+	return cmp.Or(account.GetValue("Id/IBAN"), account.GetValue("Id/Othr/Id"))
 }
 
 // LacksReturnID reports whether memo is a transaction of a pacs.004 without a RtrId. The ID of such a return

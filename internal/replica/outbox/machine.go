@@ -26,6 +26,8 @@ type LedgerReader interface {
 	GetAccount(protocol.MemberIndex, []byte) (ledger.Account, bool)
 	HasChainBlock(protocol.Reference) bool
 	GetEpochEndSlot(number uint32) protocol.Slot
+	// GetLastVersion3Block returns the chain block that activated protocol version 4, or zero.
+	GetLastVersion3Block() protocol.Reference
 }
 
 // Store is the final ledger. It may be ahead of the commits that the machine has applied.
@@ -144,6 +146,8 @@ type Machine struct {
 func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	final := config.Store.GetHead()
 	router := newRouter(config.Settings, final.Checkpoint)
+	router.lastVersion3Block = config.Store.GetLastVersion3Block()
+	router.hasVersion3Attempts.Store(!config.Network.Configuration.IsVersion4())
 	m := &Machine{
 		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
 		records:       map[protocol.OperationKey]*record{},

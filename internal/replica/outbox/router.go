@@ -15,6 +15,9 @@ type Router struct {
 	hasPaymentKey bool
 	conditions    atomic.Pointer[submission.Conditions]
 	status        atomic.Pointer[routerStatus]
+	// New batches cite no block after lastVersion3Block, unless that is zero or the Machine has cleared hasVersion3Attempts.
+	lastVersion3Block   protocol.Reference
+	hasVersion3Attempts atomic.Bool
 }
 
 // routerStatus is what a Router publishes after each step.
@@ -25,10 +28,11 @@ type routerStatus struct {
 }
 
 func newRouter(settings Settings, final protocol.Checkpoint) *Router {
-	r := &Router{hasPaymentKey: settings.PaymentSigner != nil, Router: submission.NewRouter(submission.RouterConfig{
+	r := &Router{hasPaymentKey: settings.PaymentSigner != nil}
+	r.Router = submission.NewRouter(submission.RouterConfig{
 		Network: settings.Network, Self: settings.Self, IsSecondary: settings.IsSecondary, PaymentSigner: settings.PaymentSigner, Peers: settings.Peers,
-		IdentitySigner: settings.IdentitySigner, MinCapacity: settings.MinCapacity,
-	}, settings.GetTime(), final)}
+		IdentitySigner: settings.IdentitySigner, MinCapacity: settings.MinCapacity, SelectReference: r.selectReference,
+	}, settings.GetTime(), final)
 	r.status.Store(&routerStatus{})
 	r.conditions.Store(&submission.Conditions{})
 	return r

@@ -50,8 +50,8 @@ func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request 
 	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), server: s, ignoresFairShare: f.kind.IsDecision()}
 	defer body.permit.Release()
 	request.Body = body
-	builder := &transferBuilder{server: s}
-	return decodeBulk(writer, request, f.arrayName, func(item *T, err error) {
+	builder := &transferBuilder{server: s, mayServeReleasedCommand: mayBeReleasedFileRequest(request)}
+	err := decodeBulk(writer, request, f.arrayName, func(item *T, err error) {
 		var operation protocol.Operation
 		if err == nil {
 			operation, err = f.buildItem(builder, item)
@@ -61,6 +61,7 @@ func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request 
 		}
 		bulk.addItem(operation, err)
 	})
+	return cmp.Or(err, builder.checkRequest())
 }
 
 // serveBulk responds with all results at once, in the order of the items.

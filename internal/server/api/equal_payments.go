@@ -27,6 +27,10 @@ func (s *server) newDuplicateCheck() *duplicatecheck.Check {
 type transferBuilder struct {
 	server *server
 	check  *duplicatecheck.Check // Nil until a transfer needs it.
+	// mayServeReleasedCommand is the result of mayBeReleasedFileRequest.
+	mayServeReleasedCommand bool
+	// requestErr refuses the whole request, since a released file command repeats a refused item in a request of another form.
+	requestErr error
 }
 
 // buildTransfer is server.buildOperation, with the duplicate check that transfer asks for.
@@ -34,8 +38,21 @@ func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (proto
 	operation, err := b.server.buildPlaintextOperation(protocol.KindTransfer, operationbuilder.Fields(*transfer))
 	if err == nil && transfer.DuplicateCheck != nil {
 		return b.sealCheckedTransfer(operation, *transfer.DuplicateCheck)
+	} else if err == nil && b.mayServeReleasedCommand && mayBeReleasedRow(&operation) {
+		operation, err = b.sealCheckedTransfer(operation, client.DuplicateCheck{Origin: duplicatecheck.ReleasedCommandOrigin})
+		b.requestErr = cmp.Or(b.requestErr, err)
+		return operation, err
 	}
 	return b.server.sealMemo(operation, err)
+}
+
+// checkRequest follows the last item. The transfers that were built before the activation of protocol version 4 have no
+// fingerprints, so the outbox must not admit them after it.
+func (b *transferBuilder) checkRequest() error {
+	if b.check != nil && !b.check.IsVersion4() && b.server.Store.GetHead().Configuration.IsVersion4() {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "protocol version 4 was activated during the request; repeat it")
+	}
+	return b.requestErr
 }
 
 func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, options client.DuplicateCheck) (protocol.Operation, error) {
@@ -107,7 +124,7 @@ func newEqualPaymentProblem(format string, arguments ...any) *client.Problem {
 func (s *server) describeEqualPayment(payment *duplicatecheck.Payment) client.EqualPayment {
 	description := client.EqualPayment{
 		ID: payment.Operation.ID.String(), Status: client.StatusFinal, Position: payment.Position,
-		Time: s.Network.GetSlotTime(payment.Slot), HasOrigin: payment.HasOrigin,
+		Time: s.Network.GetSlotTime(payment.Slot), HasOrigin: payment.HasOrigin, RetriedID: payment.RetriedID,
 	}
 	if payment.IsReserved {
 		description.Status = client.StatusReserved

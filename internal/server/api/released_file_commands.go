@@ -2,10 +2,28 @@ package api
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
 )
+
+// mayBeReleasedFileRequest reports whether request has the form in which the file commands of releases 0.1.0 to 0.3.0
+// submit rows. Those commands ask for no duplicate check, so the node adds one. See journal/bug-rollback-pays-file-twice.md.
+func mayBeReleasedFileRequest(request *http.Request) bool {
+	if request.URL.Path != "/v1/transfers/bulk" || request.URL.RawQuery != "omit_memos=true" {
+		return false
+	}
+	// The released clients disable compression, but a reverse proxy can add Accept-Encoding.
+	mayDisableCompression := request.Header.Get("Accept-Encoding") == "" || request.Header.Get("X-Forwarded-For") != ""
+	return mayDisableCompression && strings.HasPrefix(request.UserAgent(), "Go-http-client/")
+}
+
+// mayBeReleasedRow is false for a transfer with a label, which checkSegmentLabels covers.
+func mayBeReleasedRow(transfer *protocol.Operation) bool {
+	return transfer.ID.Version() == duplicatecheck.DerivedIDVersion && transfer.Extensions.GetValue(protocol.ExtensionLabel) == nil
+}
 
 // checkSegmentLabels refuses the request with which the file command of release 0.2.0 or 0.3.0 starts a file.
 // In protocol version 4, that command would ignore the manifests and fingerprints of other runs.

@@ -26,6 +26,8 @@ type Payment struct {
 	IsReserved bool
 	// HasOrigin is false if the equal operation had no fingerprint.
 	HasOrigin bool
+	// RetriedID is the equal operation if the payment is a retry of it, which can have any content.
+	RetriedID string
 }
 
 // Check checks the operations of one request against one checkpoint. It is not safe for concurrent use.
@@ -48,6 +50,9 @@ func NewCheck(index Index, network *protocol.Network, store *statestore.Store) *
 	head := store.GetHead() // The gaps that are read afterwards include those of this head.
 	return &Check{Index: index, network: network, store: store, head: head, gaps: store.GetCoverage().Gaps}
 }
+
+// IsVersion4 reports whether the checkpoint has the protocol version in which operations get fingerprints.
+func (c *Check) IsVersion4() bool { return c.head.Configuration.IsVersion4() }
 
 // isWithin reports whether slot is at most window older than the checkpoint.
 func (c *Check) isWithin(window time.Duration, slot protocol.Slot) bool {

@@ -280,6 +280,16 @@ func TestPaidRetryOfACancelledRowCounts(t *testing.T) {
 	l.requireRefusal(newRow("wage"), fileB, l.commitOperations(l.sealMemo(retry))[0])
 }
 
+func TestRefusalNamesTheEqualAttemptIfARetryWithOtherContentPaid(t *testing.T) {
+	l := newLedger(t)
+	row, retry := l.admitRow(l.testNode, newRow("wage"), fileA), newRow("rent")
+	row.ExpiresAtMs, retry.ID = 1, protocol.DeriveRetryID(row.ID)
+	l.commitOperations(*row.BuildCancellation(0))
+	paid := l.payRow(retry, fileA)
+	require.Equal(t, row.ID.String(), l.requireRefusal(newRow("wage"), fileB, paid).RetriedID)
+	require.Empty(t, l.requireRefusal(newRow("rent"), fileB, paid).RetriedID)
+}
+
 func TestEveryMemoKeyOfTheWindowIsChecked(t *testing.T) {
 	l := newLedger(t)
 	first, lagging := l.payRow(newRow("wage"), fileA), l.startNode(firstKey, secondKey)

@@ -23,8 +23,8 @@ const (
 	derivedReturnKeyPrefix = "\xfeq" // The same, for a pacs.004 without a RtrId.
 )
 
-// derivedIDVersion is the UUID version of every ID that a release has derived from a reference.
-const derivedIDVersion = 4
+// DerivedIDVersion is the UUID version of every ID that a release has derived from a reference.
+const DerivedIDVersion = 4
 
 // Index defines the keys by which a Check finds the entries of the member Self.
 type Index struct {
@@ -59,14 +59,23 @@ func (x Index) ListKeys(entry ledger.Entry, isoMemo []byte, mayPredateVersion4 b
 		return nil
 	}
 	prefix := statedKeyPrefix
-	if fingerprint.Origin != (protocol.Origin{}) || (!hasFingerprint && transfer.ID.Version() == derivedIDVersion && !content.HasUETR) {
+	if fingerprint.Origin != (protocol.Origin{}) || (!hasFingerprint && transfer.ID.Version() == DerivedIDVersion && !content.HasUETR) {
 		prefix = derivedKeyPrefix
 	}
-	key := prefix + encodeContent(transfer, content.Digest)
-	if content.MessageID == "" {
-		return []string{key}
+	digests := []protocol.Hash{content.Digest}
+	if content.IsFormat1 && !hasFingerprint {
+		digests[0] = content.IdentifierDigest
+	} else if content.HasCrossFormatDigest() {
+		digests = append(digests, content.GetCrossFormatDigest(content.IsFormat1))
 	}
-	return []string{key, key + content.MessageID}
+	var keys []string
+	for _, digest := range digests {
+		key := prefix + encodeContent(transfer, digest)
+		if keys = append(keys, key); content.MessageID != "" {
+			keys = append(keys, key+content.MessageID)
+		}
+	}
+	return keys
 }
 
 // getOwnTransfer returns the member's transfer that operation is or cancels, or nil.

@@ -20,13 +20,19 @@ const (
 	messageWindow = 14 * 24 * time.Hour
 )
 
+// ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent. It is that of
+// stated IDs, except that only payments with a fingerprint refuse the row, since the others can be rows of the same file.
+// No request can state it, because it is no UTF-8 text.
+const ReleasedCommandOrigin = "\xfe"
+
 // query holds everything on which the search for a transfer depends.
 type query struct {
-	content       paymentcontent.Content
-	digest        protocol.FingerprintDigest
-	origin        protocol.Origin
-	sincePosition uint64
-	earlierID     protocol.OperationID
+	content           paymentcontent.Content
+	digest            protocol.FingerprintDigest
+	origin            protocol.Origin
+	sincePosition     uint64
+	earlierID         protocol.OperationID
+	isReleasedCommand bool
 }
 
 func (q *query) isDerived() bool { return q.origin != protocol.Origin{} }
@@ -34,6 +40,10 @@ func (q *query) isDerived() bool { return q.origin != protocol.Origin{} }
 // CheckTransfer returns the latest payment because of which transfer, whose memo is plaintext, must be refused, or nil.
 // It sets the fingerprint of transfer. That has a CheckedSlot of 0 unless the transfer passes.
 func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbuilder.DuplicateCheck) (*Payment, error) {
+	isReleasedCommand := options.Origin == ReleasedCommandOrigin
+	if isReleasedCommand {
+		options.Origin = ""
+	}
 	if !c.head.Configuration.IsVersion4() {
 		if options.Origin != "" {
 			return nil, errNeedsVersion4
@@ -44,6 +54,7 @@ func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbui
 		return nil, err
 	}
 	q := query{content: paymentcontent.Describe(transfer.CreditAccount, transfer.Memo), origin: hashOrigin(options.Origin), sincePosition: math.MaxUint64}
+	q.isReleasedCommand = isReleasedCommand
 	q.digest = c.fingerprinter.ComputeDigest([]byte(encodeContent(transfer, q.content.Digest)))
 	if options.EarlierID != "" {
 		q.earlierID, _ = operationbuilder.ParseID(options.EarlierID) // BuildOperation has validated it.
@@ -112,7 +123,10 @@ type transferSearch struct {
 func (s *transferSearch) listKeys(messageID string) (keys []string) {
 	digests := []protocol.Hash{s.content.Digest}
 	if s.content.IsMessage && s.store.MayPredateVersion4(0) {
-		digests = append(digests, s.content.Format1Digest)
+		digests = append(digests, s.content.IdentifierDigest)
+	}
+	if s.content.HasCrossFormatDigest() {
+		digests = append(digests, s.content.GetCrossFormatDigest(!s.content.IsFormat1))
 	}
 	for _, digest := range digests {
 		suffix := encodeContent(s.transfer, digest) + messageID
@@ -139,7 +153,9 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		fingerprint, hasOrigin := earlier.GetFingerprint()
 		hasPassedEarlierID = hasPassedEarlierID || earlier.ID == s.earlierID
 		switch isOwnOrigin := hasOrigin && fingerprint.Origin == s.origin; {
-		case isOwnOrigin && entry.Outcome.IsRejection(), !hasOrigin && hasPassedEarlierID:
+		case s.isReleasedCommand && entry.Slot <= s.store.GetLastVersion3Block().Slot:
+			return nil, nil
+		case isOwnOrigin && entry.Outcome.IsRejection(), !hasOrigin && (hasPassedEarlierID || s.isReleasedCommand):
 			continue
 		case isOwnOrigin && (fingerprint.AllowsEqual || entry.Outcome == protocol.OutcomeReserved):
 			isLatest = false
@@ -152,6 +168,9 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 			return nil, err
 		} else if payment == nil {
 			continue
+		}
+		if payment.Position != entry.Position {
+			payment.RetriedID = earlier.ID.String()
 		}
 		// An earlier release took each spelling of a reference for another file, so a rerun of its files has no age limit.
 		mayBeOldFile := !hasOrigin && isLatest && s.isDerived() && s.store.MayPredateVersion4(entry.Slot)
@@ -177,7 +196,8 @@ func (s *transferSearch) isMatch(entry ledger.Entry, earlier *protocol.Operation
 		return false
 	}
 	// A comparable digest spares the decryption of the memo.
-	if fingerprint, isPresent := earlier.GetFingerprint(); isPresent && fingerprint.KeyGeneration == s.fingerprinter.Generation {
+	fingerprint, isPresent := earlier.GetFingerprint()
+	if isPresent && fingerprint.KeyGeneration == s.fingerprinter.Generation && !s.content.HasCrossFormatDigest() {
 		isEqual := fingerprint.Digest == s.digest && (s.isDerived() || fingerprint.Origin != s.origin)
 		if !isEqual || messageID == "" {
 			return isEqual

@@ -283,3 +283,5 @@ func requireResults(t testing.TB, results []outbox.Result, expected ...any) {
 func newTransfer(number, amount uint64, expiresAtMs int64) protocol.Operation {
 	return protocoltest.NewTransfer(number, 0, 1, amount, expiresAtMs)
 }
+
+func (f *fixture) GetLastVersion3Block() protocol.Reference { return protocol.Reference{} }

@@ -32,9 +32,19 @@ func (s *Store) MayPredateVersion4(slot protocol.Slot) bool {
 	if s.config.Network.Configuration.IsVersion4() {
 		return false
 	}
-	transitions, timing := s.GetTransitions(), s.config.Network.Timing
+	lastSlot, timing := s.GetLastVersion3Block().Slot, s.config.Network.Timing
+	return lastSlot == 0 || slot <= lastSlot+timing.CountSlots(timing.MaxLifetimeMs)
+}
+
+// GetLastVersion3Block returns the chain block that activated protocol version 4, or zero if none did.
+func (s *Store) GetLastVersion3Block() protocol.Reference {
+	transitions := s.GetTransitions()
 	index := sort.Search(len(transitions), func(index int) bool { return transitions[index].Configuration.IsVersion4() })
-	return index == len(transitions) || slot <= transitions[index].Certificate.Checkpoint.Slot+timing.CountSlots(timing.MaxLifetimeMs)
+	if index == len(transitions) || s.config.Network.Configuration.IsVersion4() {
+		return protocol.Reference{}
+	}
+	checkpoint := &transitions[index].Certificate.Checkpoint
+	return protocol.Reference{Slot: checkpoint.Slot, Block: checkpoint.Block}
 }
 
 // IterateCandidates is that of memberhistory.History, for the member's own entries up to head. It ignores gaps.

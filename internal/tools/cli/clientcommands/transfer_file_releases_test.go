@@ -122,19 +122,50 @@ func TestRowThatAReleaseSentIsRetriedOnce(t *testing.T) {
 }
 
 func TestNoReleasedCommandPaysAFileOfThisReleaseAgain(t *testing.T) {
-	runOnReleases(t, allReleases, func(t *testing.T, version string, released releasedCommand) {
-		startLedger(t, 1).StartFinalizing()
-		send := "transfer --file " + writeFile(t, "payroll.csv", []byte(payrollHeader+payrollRows))
-		expectOutput(t, send+" --reference Straße", "final")
-		reruns := []string{" --reference Straße", " --reference Straße --retry-rejected", ""}
-		if version != "0.1.0" { // For that release, another spelling is another file.
-			reruns = append(reruns, " --reference straße")
+	runOnReleases(t, allReleases, func(t *testing.T, _ string, released releasedCommand) {
+		connectLedger(t, apitest.NewMessageLedger(t, 1)).StartFinalizing()
+		_, laterRows, _ := strings.Cut(payrollRows, "Ada\nusd,member-001,usd,10,USD,Ada\n")
+		for index, variants := range [][]string{
+			{payrollHeader + payrollRows, payrollHeader + laterRows, addIDs(payrollHeader + payrollRows)},
+			{formatAccountMessage("<Id><Othr><Id>12345</Id></Othr></Id>")},
+			{formatAccountMessage("<Prxy><Id>1</Id></Prxy>")},
+			{formatAccountMessage("<Prxy><Id>2</Id></Prxy>")},
+		} {
+			reference := fmt.Sprintf(" --reference Straße%d", index)
+			expectOutput(t, "transfer --file "+writeFile(t, "payments", []byte(variants[0]))+reference, "final")
+			for _, content := range variants {
+				for _, flags := range []string{reference, reference + " --retry-rejected", strings.ToLower(reference), ""} {
+					output, err := released.runLine(t, "transfer --file "+writeFile(t, "payments", []byte(content))+flags)
+					require.True(t, err != nil || strings.Contains(output, "1 of 1 were already sent"), "%s%s: %s", content, flags, output)
+				}
+			}
 		}
-		for _, flags := range reruns {
-			output, err := released.runLine(t, send+flags)
-			require.Error(t, err, "%s: %s", flags, output)
+		expectOutput(t, "account usd", "Balance: 999971.75 USD")
+	})
+}
+
+// formatAccountMessage returns a pacs.008 of 1 USD without a UETR, whose CdtrAcct has the content creditorAccount.
+func formatAccountMessage(creditorAccount string) string {
+	return `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.10"><FIToFICstmrCdtTrf><GrpHdr><MsgId>M1</MsgId>
+<CreDtTm>2020-01-25T08:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+<CdtTrfTxInf><PmtId><EndToEndId>E1</EndToEndId></PmtId><IntrBkSttlmAmt Ccy="USD">1</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>
+<Dbtr><Nm> Ada </Nm></Dbtr><DbtrAgt><FinInstnId><BICFI>` + apitest.DebtorBIC + `</BICFI></FinInstnId></DbtrAgt>
+<CdtrAgt><FinInstnId><BICFI>` + apitest.CreditorBIC + `</BICFI></FinInstnId></CdtrAgt><Cdtr><Nm>Bo</Nm></Cdtr>
+<CdtrAcct>` + creditorAccount + `</CdtrAcct></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>`
+}
+
+func TestFileThatTheFirstReleasePaysInVersion4IsNotPaidAgain(t *testing.T) {
+	runOnReleases(t, allReleases[:1], func(t *testing.T, _ string, released releasedCommand) {
+		connectLedger(t, apitest.NewMessageLedger(t, 1)).StartFinalizing()
+		for index, content := range []string{
+			payrollHeader + payrollRows, formatAccountMessage("<Id><Othr><Id>12345</Id></Othr></Id>"), formatAccountMessage("<Prxy><Id>1</Id></Prxy>"),
+		} {
+			send := "transfer --file " + writeFile(t, "payments", []byte(content))
+			output, err := released.runLine(t, fmt.Sprintf("%s --reference January%d", send, index))
+			require.NoError(t, err, output)
+			expectError(t, fmt.Sprintf("%s --reference january%d", send, index), "it equals payment")
 		}
-		expectOutput(t, "account usd", "Balance: 999974.75 USD")
+		expectOutput(t, "account usd", "Balance: 999972.75 USD")
 	})
 }
 
@@ -156,6 +187,28 @@ func TestOnlyRowsWithAnIDAreSentBeforeVersion4(t *testing.T) {
 	startVersion3Ledger(t)
 	expectError(t, newAmountsCommand(t, "1"), "row 2: a payment without an id or UETR needs protocol version 4")
 	expectOutput(t, newFileCommand(t, addIDs(formatRows("1"))), "final")
+}
+
+func TestRunThatSpansTheActivationChecksItsRows(t *testing.T) {
+	ledger := startVersion3Ledger(t)
+	payVariant := sync.OnceFunc(func() {
+		ledger.CommitActivation(protocol.Version4)
+		row := client.TransferRequest{
+			ID: transferID, DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "10", Currency: "USD", Memo: "Ada",
+			DuplicateCheck: &client.DuplicateCheck{Origin: "variant"},
+		}
+		if _, err := ledger.Nodes[0].Client.SubmitTransfer(t.Context(), row, client.Options{Wait: true}); err != nil {
+			t.Error(err)
+		}
+	})
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/transfers/bulk" {
+			payVariant()
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	expectError(t, newFileCommand(t, addIDs(payrollHeader+"usd,member-001,usd,10,USD,Ada\n")), "equals payment "+transferID)
+	expectOutput(t, "account usd", "Balance: 999990.00 USD")
 }
 
 func TestRetryOfAnEarlierReleaseInTransitPaysNoRowTwice(t *testing.T) {
