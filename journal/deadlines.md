@@ -36,4 +36,7 @@ The model test's anchors were all 11 to 13 s old, so under the new rule its work
 
 `mixed-faults` found 14 reservations that stayed open 8.6 s longer than it allows. In a stall, execution subtracted the anchor's age from a clock that was already paused since that anchor.
 The clock thus ran backward, and a timeout that the last checkpoint had passed waited for the end of the stall. Only the slots after the last pause are subtracted now. The model had
-the same formula, so it did not find this. A directed test reproduces it; that it caused those 14 is inferred from the schedule.
+the same formula, so it did not find this. A directed test reproduces it.
+
+That was a real bug, but the wrong guess for those 14: the next run showed the same 8.6 s once. By its request times, the deadline was about 0.6 s before a partition, so at the stall's last checkpoint.
+No anchor had passed it, and the timeout rightly waited. The check counted a stall only if that checkpoint preceded the deadline. It now also counts one that starts up to 1 s after it.

@@ -91,12 +91,17 @@ func (c *checker) checkDeadline(transfer *entry, stalls []interval) {
 			lastOpenMs = c.ledger[index-1].executedAtMs
 		}
 	}
+	isVersion4 := c.version4Position < int64(len(c.ledger))
 	for _, stall := range stalls {
-		if stall.start.UnixMilli() < deadlineMs && stall.end.Add(faultDelay).UnixMilli() > transfer.executedAtMs {
+		lastAnchorMs := stall.start.UnixMilli()
+		if isVersion4 { // The anchor must be after the deadline, and the stall's last checkpoint may not have reached the producers.
+			lastAnchorMs -= deadlineErrorMs
+		}
+		if lastAnchorMs < deadlineMs && stall.end.Add(faultDelay).UnixMilli() > transfer.executedAtMs {
 			deadlineMs += stall.end.Sub(stall.start).Milliseconds()
 		}
 	}
-	if c.version4Position < int64(len(c.ledger)) { // A timeout waits until a block's anchor has passed the deadline.
+	if isVersion4 { // A timeout waits until a block's anchor has passed the deadline.
 		deadlineMs += minStallLag.Milliseconds()
 	}
 	c.assertTrue(lastOpenMs <= deadlineMs+deadlineErrorMs, nil, "%v was still open %d ms after its deadline, until %v", transfer, lastOpenMs-deadlineMs, decision)
