@@ -41,7 +41,7 @@ released commands did once IDs were added: 15 of 15 rows. The commands send noth
 | Recognize a derived ID | Impossible, since it hashes the unknown reference. |
 | Remember the IDs that a client looked up before it sent them | Rejected by reasoning: a restart or failover in between pays twice. |
 | Refuse every request of their form | Breaks released Go clients that use the same options, and no file of 0.1.0 could be finished. |
-| Give requests of that form the duplicate check of a stated ID | Chosen: 0 of the 15 rows pay twice. |
+| Give requests of that form a duplicate check, with one origin for all | Chosen: 0 of the 15 rows pay twice. |
 
 The form is `POST /v1/transfers/bulk?omit_memos=true` with UUIDv4 IDs, Go's default `User-Agent` and no compression. The Go client now names itself. Such rows get fingerprints, so
 execution settles races, and the new command refuses a file that 0.1.0 pays after the activation. Payments without a fingerprint do not refuse them, since those can be equal rows of a half-sent file.
@@ -50,6 +50,7 @@ My first version refused single items, and the test still paid twice: each comma
 
 A memo of 0.1.0 omits an account that has only a proxy. Dropping proxies from the fingerprint would refuse ordinary payments to different customers, so such a transaction has a second key in the history.
 
-The usual windows apply, and stated IDs do not refuse each other. So 0.1.0 still takes a file for a new one if its IDs were removed, or under another spelling after the window, as it does with its own files.
+Such rows first had the origin of stated IDs and the usual windows, to refuse the fewest transfers. By the code, 0.1.0 then still paid a file whose IDs were removed, and any file under another spelling after five days.
+They now have their own origin, and a row without an ID refuses them at any age.
 
 **Tests.** `TestNoReleasedCommandPaysAFileOfThisReleaseAgain`, `TestFileThatTheFirstReleasePaysInVersion4IsNotPaidAgain` and `TestOnlyTheRequestOfAReleasedFileCommandGetsAnUnrequestedDuplicateCheck`.

@@ -20,8 +20,8 @@ const (
 	messageWindow = 14 * 24 * time.Hour
 )
 
-// ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent. It is that of
-// stated IDs, except that only payments with a fingerprint refuse the row, since the others can be rows of the same file.
+// ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent. Only
+// payments with a fingerprint refuse such a row, since the others can be rows of the same file.
 // No request can state it, because it is no UTF-8 text.
 const ReleasedCommandOrigin = "\xfe"
 
@@ -41,11 +41,8 @@ func (q *query) isDerived() bool { return q.origin != protocol.Origin{} }
 // It sets the fingerprint of transfer. That has a CheckedSlot of 0 unless the transfer passes.
 func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbuilder.DuplicateCheck) (*Payment, error) {
 	isReleasedCommand := options.Origin == ReleasedCommandOrigin
-	if isReleasedCommand {
-		options.Origin = ""
-	}
 	if !c.head.Configuration.IsVersion4() {
-		if options.Origin != "" {
+		if options.Origin != "" && !isReleasedCommand {
 			return nil, errNeedsVersion4
 		}
 		return nil, nil
@@ -172,9 +169,10 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		if payment.Position != entry.Position {
 			payment.RetriedID = earlier.ID.String()
 		}
-		// An earlier release took each spelling of a reference for another file, so a rerun of its files has no age limit.
+		// An earlier release took each spelling of a reference for another file, so a rerun of its files, or by its command, has no age limit.
 		mayBeOldFile := !hasOrigin && isLatest && s.isDerived() && s.store.MayPredateVersion4(entry.Slot)
-		if payment.HasOrigin = hasOrigin; messageID != "" || mayBeOldFile || s.isRecent(payment) {
+		mayBeOldRerun := s.isReleasedCommand && fingerprint.Origin != protocol.Origin{}
+		if payment.HasOrigin = hasOrigin; messageID != "" || mayBeOldFile || mayBeOldRerun || s.isRecent(payment) {
 			return payment, nil
 		}
 		break

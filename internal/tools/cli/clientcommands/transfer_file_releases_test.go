@@ -123,7 +123,8 @@ func TestRowThatAReleaseSentIsRetriedOnce(t *testing.T) {
 
 func TestNoReleasedCommandPaysAFileOfThisReleaseAgain(t *testing.T) {
 	runOnReleases(t, allReleases, func(t *testing.T, _ string, released releasedCommand) {
-		connectLedger(t, apitest.NewMessageLedger(t, 1)).StartFinalizing()
+		ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
+		ledger.StartFinalizing()
 		_, laterRows, _ := strings.Cut(payrollRows, "Ada\nusd,member-001,usd,10,USD,Ada\n")
 		for index, variants := range [][]string{
 			{payrollHeader + payrollRows, payrollHeader + laterRows, addIDs(payrollHeader + payrollRows)},
@@ -140,7 +141,14 @@ func TestNoReleasedCommandPaysAFileOfThisReleaseAgain(t *testing.T) {
 				}
 			}
 		}
-		expectOutput(t, "account usd", "Balance: 999971.75 USD")
+		const statedRows = payrollHeader + "usd,member-001,usd,1,USD,Cy\n"
+		expectOutput(t, newFileCommand(t, addIDs(statedRows)), "final")
+		output, err := released.runLine(t, newFileCommand(t, statedRows))
+		require.Error(t, err, output)
+		advanceDays(ledger, 30)
+		output, err = released.runLine(t, "transfer --file "+writeFile(t, "payments", []byte(payrollHeader+payrollRows))+" --reference straße0")
+		require.Error(t, err, output)
+		expectOutput(t, "account usd", "Balance: 999970.75 USD")
 	})
 }
 
