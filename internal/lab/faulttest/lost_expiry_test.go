@@ -35,6 +35,7 @@ func checkRepeatAfterLostDisk(t *testing.T, version uint32) {
 	c.killNodes(t, debtorIndex)
 	requireNoError(t, os.RemoveAll(c.Nodes[debtorIndex].DataDirectory))
 	c.startNodes(t, debtorIndex)
+	retry := newTransfer(0) // Version 3 states no retry_id.
 	// The ledger holds the attempt, so the node can report it without its own record.
 	for _, transfer.ExpiresAt = range []time.Time{{}, time.Now().Add(time.Minute)} {
 		repeat, err := debtor.SubmitTransfer(ctx, transfer, wait)
@@ -42,6 +43,13 @@ func checkRepeatAfterLostDisk(t *testing.T, version uint32) {
 		if err != nil || repeat.Status != client.StatusExpired || hasEntry != (version == protocol.Version4) || hasEntry == hasMarker {
 			t.Fatalf("repeat %+v with error %v, expected status expired with a position, or in version 3 a marker_position", repeat, err)
 		}
+		if version == protocol.Version4 {
+			retry.ID = repeat.RetryID
+		}
 	}
-	c.requireLedger(t, append(c.requireExpiries(t, debtorIndex, transfer.ID), c.sendTransfer(t, debtorIndex, 0))...)
+	paid, err := debtor.SubmitTransfer(ctx, retry, wait)
+	if err != nil || paid.Status != client.StatusFinal {
+		t.Fatalf("retry %+v with error %v, expected status final", paid, err)
+	}
+	c.requireLedger(t, append(c.requireExpiries(t, debtorIndex, transfer.ID), paid)...)
 }

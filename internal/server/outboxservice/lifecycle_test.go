@@ -197,8 +197,31 @@ func (r *lifeCycleRun) toggleFunds() *protocol.Batch {
 	return r.chain.SignBatch(transfer)
 }
 
+const lifeCycleStepCount = 250
+
 func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
-	const stepCount, activeIDCount = 250, 24
+	checkLifeCycleModel(t, protocoltest.NewFixture, 0)
+}
+
+func TestOutboxFollowsTheLifeCycleModelInVersion3(t *testing.T) {
+	testtier.RequireFull(t)
+	checkLifeCycleModel(t, protocoltest.NewVersion3Fixture, lifeCycleStepCount)
+}
+
+func TestOutboxFollowsTheLifeCycleModelAcrossTheActivation(t *testing.T) {
+	checkLifeCycleModel(t, protocoltest.NewVersion3Fixture, lifeCycleStepCount/2)
+}
+
+// activateVersion4 changes the rules of execution from the next block on.
+func (r *lifeCycleRun) activateVersion4() {
+	head := *r.chain.State.GetHead()
+	head.Configuration = new(*head.Configuration)
+	head.Configuration.ProtocolVersion = protocol.Version4
+	r.chain.Executor = ledger.NewExecutor(r.chain.Network, r.chain.State, &head)
+}
+
+func checkLifeCycleModel(t *testing.T, newFounding func(memberCount, producerCount, signerCount int) *protocoltest.Fixture, activationStep int) {
+	const stepCount, activeIDCount = lifeCycleStepCount, 24
 	seedCount := 6
 	if testtier.IsFull() {
 		seedCount = 90
@@ -206,11 +229,15 @@ func TestOutboxFollowsTheLifeCycleModel(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r := &lifeCycleRun{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), models: map[protocol.OperationID]*idModel{}}
+				r := &lifeCycleRun{random: rand.New(rand.NewPCG(seed, 0)), models: map[protocol.OperationID]*idModel{}}
+				r.cluster = newClusterFrom(t, newFounding(4, 4, 4))
 				r.backup = r.nodes[0].captureImage()
 				// A third of the runs have no secondary nodes.
 				secondaryStep := []int{stepCount, 0, stepCount / 3}[seed%3]
 				for step := range stepCount {
+					if step == activationStep {
+						r.activateVersion4()
+					}
 					if step == secondaryStep {
 						r.commitRandomBlock(0.15)
 						for range 2 {
