@@ -32,8 +32,8 @@ func isInSlowStart(header *protocol.Header, previous blockSample) bool {
 	return header.BodySizeBytes > initialWindowBytes+2*slices.Max(previous.sizesBytes[:])
 }
 
-// getUploadDelay returns what links like this node's add to the peak delay of a block: at its producer, its relays and its receiver.
-func (s *Selector) getUploadDelay() time.Duration {
-	const linkCount, negligibleTime = 3, 100 * time.Millisecond
-	return linkCount * max(0, protocol.GetUplink(s.Peers).GetBroadcastTime(int(s.medianSizeBytes))-negligibleTime)
+// isUploadSlow reports whether the upload of a block on a link like this node's takes as long as a retransmission on a fast network.
+func (s *Selector) isUploadSlow() bool {
+	const minSlowTime = 100 * time.Millisecond
+	return protocol.GetUplink(s.Peers).GetBroadcastTime(int(s.medianSizeBytes)) > minSlowTime
 }

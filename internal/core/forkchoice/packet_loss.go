@@ -81,7 +81,7 @@ func (s *Selector) UpdateLossDelay(now time.Time, networkDelayBound time.Duratio
 	}
 	loss.hasLagged = now.Before(loss.laggingUntil)
 	loss.isFastNetwork = networkDelayBound < SlowNetworkDelayBound
-	if peakDelay-s.getUploadDelay() >= networkDelayBound*minLossDelayPercent/100 {
+	if peakDelay >= networkDelayBound*minLossDelayPercent/100 && (!loss.isFastNetwork || !s.isUploadSlow()) {
 		if loss.delay == 0 {
 			clear(s.lateness.reports) // The lower Δ has made many honest blocks late.
 		}

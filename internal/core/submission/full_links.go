@@ -58,6 +58,9 @@ func (r *Router) updateLinkState(now time.Time, reportedDelay time.Duration) {
 	if links.hasDelay || (linkBlockBytes > 0 && float64(meanBlockBytes) > tightLoadShare*linkBlockBytes) {
 		links.tightAt = now
 	}
+	if links.hasDelay || links.isSaturated {
+		r.uploadMargin.recordHighLoad(now)
+	}
 	links.isTight, links.isSaturated = now.Sub(links.tightAt) < linkStateHoldTime, now.Sub(links.saturatedAt) < linkStateHoldTime
 }
 

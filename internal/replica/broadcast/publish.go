@@ -46,13 +46,12 @@ func (b *Broadcaster) PublishBlock(block protocol.Publication) error {
 	}
 	b.recordReception(block.Hash, true)
 	commitment := newCommitment(block.Header)
-	if err := b.sendBlock(epoch, block.Block, commitment, listRegions(epoch), block.IsRedundant); err != nil {
+	sizeBytes := commitment.SizeBytes
+	if err := b.sendBlock(epoch, block.Block, commitment, listRegions(epoch), block.IsRedundant && b.hasSpareUplink(sizeBytes)); err != nil {
 		return err
 	}
-	uploadBytes := countUploadBytes(epoch, b.config.Self, commitment.SizeBytes, b.shardsSmallRegions(epoch, commitment.SizeBytes))
 	for _, rebroadcast := range block.Rebroadcasts {
-		uploadBytes += len(rebroadcast.Regions) * 2 * int(rebroadcast.Block.BodySizeBytes)
-		if uplink := protocol.GetUplink(b.config.Peers); uplink.Lateness+uplink.GetUploadTime(uploadBytes) > regularUploadTime {
+		if sizeBytes += int(rebroadcast.Block.BodySizeBytes); !b.hasSpareUplink(sizeBytes) {
 			break
 		}
 		cited := newCommitment(rebroadcast.Block.Header)

@@ -9,7 +9,7 @@ import (
 
 const (
 	// regularUploadTime is the longest upload of a block that costs no round.
-	regularUploadTime = 200 * time.Millisecond
+	regularUploadTime = 125 * time.Millisecond
 	// advisedBytesPerSecond is assumed for a producer's link until its rate is measured.
 	advisedBytesPerSecond = 125_000_000
 )
@@ -17,12 +17,12 @@ const (
 // countRegularShards returns the shards that a region gets at first, so that a third of its relays may fail.
 func countRegularShards(dataShardCount int) int { return (3*dataShardCount + 1) / 2 }
 
-// countUploadBytes returns what producer sends for a block of sizeBytes, if no region needs a repair.
-func countUploadBytes(epoch *protocol.Epoch, producer protocol.MemberIndex, sizeBytes int, shardsSmallRegions bool) (uploadBytes int) {
+// countUploadBytes returns what producer sends for a block of sizeBytes, if small regions get it whole.
+func countUploadBytes(epoch *protocol.Epoch, producer protocol.MemberIndex, sizeBytes int) (uploadBytes int) {
 	for _, region := range listRegions(epoch) {
 		memberCount := countRegionRecipients(epoch, region, producer)
 		dataShardCount := selectDataShardCount(&Commitment{SizeBytes: sizeBytes}, memberCount)
-		if dataShardCount == 0 || (memberCount <= maxSmallRegionSize && !shardsSmallRegions) {
+		if dataShardCount == 0 || memberCount <= maxSmallRegionSize {
 			uploadBytes += memberCount * sizeBytes
 		} else {
 			uploadBytes += countRegularShards(dataShardCount) * sizeBytes / dataShardCount
@@ -38,5 +38,11 @@ func (b *Broadcaster) SetQueueDelay(delay time.Duration) { b.queueDelay.Store(in
 func (b *Broadcaster) shardsSmallRegions(epoch *protocol.Epoch, sizeBytes int) bool {
 	uplink := protocol.GetUplink(b.config.Peers)
 	uplink.BytesPerSecond = cmp.Or(uplink.BytesPerSecond, advisedBytesPerSecond)
-	return epoch.IsVersion4() && uplink.GetUploadTime(countUploadBytes(epoch, b.config.Self, sizeBytes, false)) > regularUploadTime
+	return epoch.IsVersion4() && uplink.GetUploadTime(countUploadBytes(epoch, b.config.Self, sizeBytes)) > regularUploadTime
+}
+
+// hasSpareUplink reports whether blocks of sizeBytes in total leave the uplink time for redundant data.
+func (b *Broadcaster) hasSpareUplink(sizeBytes int) bool {
+	uplink := protocol.GetUplink(b.config.Peers)
+	return uplink.Lateness+uplink.GetBroadcastTime(sizeBytes) <= regularUploadTime
 }

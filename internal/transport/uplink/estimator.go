@@ -18,17 +18,18 @@ const (
 
 	// A window is saturated if saturatedPercent of its bytes met a queue of minQueueDelay.
 	// Half of that delay only keeps the limit from rising.
-	minQueueDelay    = 50 * time.Millisecond
+	minQueueDelay    = 30 * time.Millisecond
 	saturatedPercent = 85
 	// minBytesPerSecond is 8 Mbit/s. A queue at a lower rate has another cause than this node's traffic.
 	minBytesPerSecond = 1e6
 	// The capacity is a mean of at most maxSampleWeight saturated windows. A pause of episodeGap halves the weight of the earlier ones.
 	maxSampleWeight = 100
 	episodeGap      = 200 * time.Millisecond
-	// A window without a queue that reaches busyShare of the limit raises it by minGain, and each further one by twice as much.
-	busyShare = 0.7
+	// A window without a queue that reaches busyShare of the limit raises that to minGain above its own rate.
+	// The gain grows with the excess of that rate over the capacity.
+	busyShare = 0.85
 	minGain   = 0.08
-	// A peak counts for one to two peakLifetime. A limit ends limitLifetime after the last saturation.
+	// A peak counts for one to two peakLifetime. A limit ends limitLifetime after the last saturated or busy window.
 	peakLifetime  = 6 * time.Second
 	limitLifetime = time.Minute
 )
@@ -86,10 +87,10 @@ type estimator struct {
 	nextIndex     int64
 	feedbackDelay recentMax[time.Duration]
 	peakRate      recentMax[float64]
-	// limit is in bytes per second, and zero if the link has not been saturated for limitLifetime.
-	limit                        float64
-	capacity, sampleWeight, gain float64
-	saturatedAt, nextRaiseAt     time.Duration
+	// limit is in bytes per second, and zero if the link has not been full for limitLifetime.
+	limit                            float64
+	capacity, sampleWeight           float64
+	saturatedAt, busyAt, nextRaiseAt time.Duration
 }
 
 func (e *estimator) recordDelivery(now time.Duration, delivery Delivery) {
@@ -136,7 +137,7 @@ func (e *estimator) evaluateBins(now time.Duration) {
 		e.evaluateWindow(time.Duration(e.nextIndex)*binDuration, window, feedbackDelay)
 		e.bins[(e.nextIndex+binCount-windowBinCount+1)%binCount] = bin{}
 	}
-	if e.nextIndex = max(e.nextIndex, endIndex); now-e.saturatedAt > limitLifetime {
+	if e.nextIndex = max(e.nextIndex, endIndex); now-max(e.saturatedAt, e.busyAt) > limitLifetime {
 		e.limit, e.sampleWeight = 0, 0
 	}
 }
@@ -152,11 +153,12 @@ func (e *estimator) evaluateWindow(endTime time.Duration, window bin, feedbackDe
 		}
 		e.sampleWeight = min(e.sampleWeight+1, maxSampleWeight)
 		e.capacity += (rate - e.capacity) / e.sampleWeight
-		e.limit, e.saturatedAt, e.nextRaiseAt, e.gain = e.capacity, endTime, endTime+episodeGap, minGain
+		e.limit, e.saturatedAt, e.nextRaiseAt = e.capacity, endTime, endTime+episodeGap
 	case 100*window.delayedBytes > saturatedPercent*window.measuredBytes: // The windows in which this queue drains must not raise the limit.
 		e.nextRaiseAt = max(e.nextRaiseAt, endTime+episodeGap)
 	case e.limit > 0 && rate >= busyShare*e.limit && endTime >= e.nextRaiseAt:
-		e.limit, e.sampleWeight = e.limit*(1+e.gain), e.sampleWeight/2
-		e.nextRaiseAt, e.gain = endTime+feedbackDelay, min(2*e.gain, 1)
+		gain := min(max(rate/e.capacity-1, minGain), 1)
+		e.limit, e.sampleWeight = max(e.limit, min(rate, e.limit)*(1+gain)), e.sampleWeight/2
+		e.busyAt, e.nextRaiseAt = endTime, endTime+feedbackDelay
 	}
 }
