@@ -13,16 +13,19 @@ type SequenceID [8]byte
 type Sequence struct {
 	ID    SequenceID
 	Index uint32 // The number of earlier batches in the sequence.
+	// IsDue states that every operation of the earlier batches has a final entry or is past its expiry, so the batch waits for none.
+	IsDue bool
 }
 
 // AppendTo appends the encoding of s.
 func (s Sequence) AppendTo(buffer []byte) []byte {
-	return codec.AppendUint(append(buffer, s.ID[:]...), s.Index)
+	return codec.AppendBool(codec.AppendUint(append(buffer, s.ID[:]...), s.Index), s.IsDue)
 }
 
 func readSequence(reader *codec.Reader) (s Sequence) {
 	reader.ReadInto(s.ID[:])
 	s.Index = uint32(reader.ReadBounded("batch index", math.MaxInt32))
+	s.IsDue = reader.ReadBool("is due")
 	return s
 }
 

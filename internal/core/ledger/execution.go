@@ -19,6 +19,8 @@ type execution struct {
 	fingerprintKeys []byte
 	// activationSlot is the result of findActivationSlot.
 	activationSlot protocol.Slot
+	// earlyBatches has the deferred batches of the chain block by their buffer keys, of which tableBufferedBatches has none.
+	earlyBatches map[string]*protocol.Batch
 	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
 	ownsAmounts bool
 	// entryBuckets is indexed by member. It and poolUsages are loaded on first use.
@@ -75,6 +77,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 		}
 	}
 	e.pruneSequences()
+	e.storeEarlyBatches()
 	return nil
 }
 

@@ -44,6 +44,7 @@ const (
 	tableSequences                      // Member, protocol.SequenceID -> sequenceState.
 	tableBufferedBatches                // Key in tableSequences, index -> encoded batch.
 	tableSequenceBytes                  // Member -> its use of sequencePool.
+	tableBufferBytes                    // Member -> its use of bufferPool.
 
 	tableCount
 )

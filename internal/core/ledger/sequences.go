@@ -13,17 +13,16 @@ import (
 
 const (
 	// sequenceLifetimeMs is how long a sequence exists without progress, and the greatest age of the reference of a batch
-	// that enters the buffer. The second keeps a replay of old batches from filling their member's share of sequencePool.
+	// that enters the buffer. The second keeps a replay of old batches from filling their member's share of bufferPool.
 	sequenceLifetimeMs = 30_000
-	// These charges far exceed the memory of the keys. They bound the two tables, which each chain block scans.
-	sequenceChargeBytes      = 2 << 10
-	bufferedBatchChargeBytes = 8 << 10
+	// sequenceChargeBytes far exceeds the memory of a key. It bounds tableSequences, which each chain block scans.
+	sequenceChargeBytes = 2 << 10
 	// MaxResumedOperationCount bounds the buffered operations that one chain block executes. Later blocks take the remainder.
 	MaxResumedOperationCount = 40_000
 	sequenceKeySizeBytes     = 2 + len(protocol.SequenceID{})
 )
 
-// sequencePool bounds tableSequences and tableBufferedBatches. Only tests change it.
+// sequencePool bounds tableSequences. It is separate from bufferPool, so that a full buffer prevents no new sequence.
 var sequencePool = memoryPool{tableSequenceBytes, 64 << 20, 2}
 
 // ResumedBatch is a buffered batch that a chain block has executed.
@@ -49,25 +48,17 @@ func decodeSequenceState(value string) sequenceState {
 	return sequenceState{binary.BigEndian.Uint32([]byte(value)), protocol.Slot(decodeNumberKey(value[4:]))}
 }
 
-// encodeBufferKey returns a key of tableBufferedBatches, which starts with the sequence's key in tableSequences.
-func encodeBufferKey(sequenceKey string, index uint32) string {
-	return string(binary.BigEndian.AppendUint32([]byte(sequenceKey), index))
-}
-
 // GetNextBatchIndex returns the number of batches that the sequence has completed. It is 0 once the sequence is deleted.
 func (r *Records) GetNextBatchIndex(member protocol.MemberIndex, id protocol.SequenceID) uint32 {
 	return decodeSequenceState(r.GetValue(tableSequences, encodeMemberKey(member, id[:]))).nextIndex
 }
 
-// HasBufferedBatch reports whether a batch of member with that sequence and index waits for its execution.
-func (r *Records) HasBufferedBatch(member protocol.MemberIndex, sequence protocol.Sequence) bool {
-	return r.GetValue(tableBufferedBatches, encodeBufferKey(encodeMemberKey(member, sequence.ID[:]), sequence.Index)) != ""
-}
-
-// CountSequenceBytes returns the use of sequencePool by all members.
+// CountSequenceBytes returns the use of sequencePool and bufferPool by all members.
 func (r *Records) CountSequenceBytes() (sizeBytes uint64) {
-	for _, value := range r.IterateTable(sequencePool.table, "") {
-		sizeBytes += decodeNumber(value)
+	for _, table := range []Table{sequencePool.table, bufferPool.table} {
+		for _, value := range r.IterateTable(table, "") {
+			sizeBytes += decodeNumber(value)
+		}
 	}
 	return sizeBytes
 }
@@ -81,8 +72,8 @@ func (e *execution) executeOrDeferBatch(batch *protocol.Batch) error {
 	}
 	key := encodeMemberKey(batch.Member, sequence.ID[:])
 	nextIndex := e.layer.Records.GetNextBatchIndex(batch.Member, sequence.ID)
-	if sequence.Index > nextIndex {
-		e.bufferBatch(key, sequence.Index, batch)
+	if sequence.Index > nextIndex && !sequence.IsDue {
+		e.addEarlyBatch(encodeBufferKey(key, sequence.Index), batch)
 		for range batch.Operations {
 			e.cursor.advanceOperation(e.branch)
 			e.layer.Outcomes = append(e.layer.Outcomes, protocol.OutcomeDeferred)
@@ -96,9 +87,8 @@ func (e *execution) executeOrDeferBatch(batch *protocol.Batch) error {
 	lacksEntry := slices.ContainsFunc(e.layer.Outcomes[firstOutcomeIndex:], func(outcome protocol.Outcome) bool {
 		return !outcome.HasPosition() && outcome != protocol.OutcomeDuplicate
 	})
-	if sequence.Index == nextIndex && !lacksEntry && e.ensureSequence(batch.Member, key) {
-		e.removeBufferedBatch(encodeBufferKey(key, nextIndex))
-		e.setValue(tableSequences, key, sequenceState{nextIndex + 1, e.layer.Checkpoint.Slot}.encodeValue())
+	if sequence.Index >= nextIndex && !lacksEntry && e.ensureSequence(batch.Member, key) {
+		e.setValue(tableSequences, key, sequenceState{sequence.Index + 1, e.layer.Checkpoint.Slot}.encodeValue())
 	}
 	return nil
 }
@@ -115,36 +105,8 @@ func (e *execution) ensureSequence(member protocol.MemberIndex, key string) bool
 	return isCharged
 }
 
-// bufferBatch stores batch unless a limit prevents it. Its node then sends it again.
-func (e *execution) bufferBatch(sequenceKey string, index uint32, batch *protocol.Batch) {
-	key := encodeBufferKey(sequenceKey, index)
-	isRecent := batch.Reference.Slot < e.layer.Checkpoint.Slot && !e.exceedsSequenceLifetime(batch.Reference.Slot)
-	if isRecent && e.layer.Records.GetValue(tableBufferedBatches, key) == "" && e.ensureSequence(batch.Member, sequenceKey) &&
-		e.chargeMemory(sequencePool, batch.Member, bufferedBatchChargeBytes+len(batch.Encoded)) {
-		e.setValue(tableBufferedBatches, key, string(batch.Encoded))
-	}
-}
-
 func (e *execution) exceedsSequenceLifetime(slot protocol.Slot) bool {
 	return e.network.GetSlotTimeMs(slot)+sequenceLifetimeMs < e.timeMs
-}
-
-// removeBufferedBatch returns the encoding that it has removed, or the empty string.
-func (e *execution) removeBufferedBatch(key string) string {
-	encoded := e.layer.Records.GetValue(tableBufferedBatches, key)
-	if encoded != "" {
-		e.setValue(tableBufferedBatches, key, "")
-		e.chargeMemory(sequencePool, decodeMemberKey(key), -bufferedBatchChargeBytes-len(encoded))
-	}
-	return encoded
-}
-
-// listBufferKeys returns a copy of the keys of tableBufferedBatches, so that the caller may change that table.
-func (e *execution) listBufferKeys() (keys []string) {
-	for key := range e.layer.Records.IterateTable(tableBufferedBatches, "") {
-		keys = append(keys, key)
-	}
-	return keys
 }
 
 // resumeDueBatches generates the last entries of the chain block. The keys of a sequence ascend, so one pass suffices.
@@ -154,11 +116,15 @@ func (e *execution) resumeDueBatches() error {
 		if operationCount+protocol.MaxBatchOperationCount > MaxResumedOperationCount {
 			break
 		}
-		sequenceKey := key[:sequenceKeySizeBytes]
-		if key != encodeBufferKey(sequenceKey, decodeSequenceState(e.layer.Records.GetValue(tableSequences, sequenceKey)).nextIndex) {
+		precedingCount := e.layer.Records.countPrecedingBatches(key)
+		if precedingCount < 0 {
+			e.removeBufferedBatch(key)
+		}
+		if precedingCount != 0 {
 			continue
 		}
-		batch, err := protocol.DecodeBatch([]byte(e.removeBufferedBatch(key)))
+		batch, err := e.readBufferedBatch(key)
+		e.removeBufferedBatch(key)
 		if err == nil {
 			e.cursor = prefetchCursor{operations: batch.Operations}
 			err = e.executeOrDeferBatch(batch)
@@ -175,7 +141,7 @@ func (e *execution) resumeDueBatches() error {
 // pruneSequences deletes the sequences without recent progress, and their batches. It also empties the buffer at a
 // snapshot point, so that no snapshot holds a memo, and at an epoch's end, where keys lose their authority.
 func (e *execution) pruneSequences() {
-	var idleKeys []string
+	var idleKeys []string // In ascending order.
 	for key, value := range e.layer.Records.IterateTable(tableSequences, "") {
 		if e.exceedsSequenceLifetime(decodeSequenceState(value).progressSlot) {
 			idleKeys = append(idleKeys, key)
@@ -188,7 +154,7 @@ func (e *execution) pruneSequences() {
 	parent, current := &e.layer.parent.Checkpoint, &e.layer.Checkpoint
 	dropsAll := current.EndsEpoch() || IsSnapshotPoint(e.network.Timing, parent.Slot, current.Slot, parent.LedgerSize, current.LedgerSize)
 	for _, key := range e.listBufferKeys() {
-		if dropsAll || e.layer.Records.GetValue(tableSequences, key[:sequenceKeySizeBytes]) == "" {
+		if _, isIdle := slices.BinarySearch(idleKeys, key[:sequenceKeySizeBytes]); dropsAll || isIdle {
 			e.removeBufferedBatch(key)
 		}
 	}

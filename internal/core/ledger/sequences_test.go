@@ -107,3 +107,40 @@ func TestChainBlockResumesABoundedNumberOfOperations(t *testing.T) {
 	require.Len(t, actual, protocol.MaxBatchOperationCount+ledger.MaxResumedOperationCount)
 	require.Equal(t, expected, append(actual, listEntryIDs(chain.CommitBlock(1))...))
 }
+
+func TestFullBufferKeepsTheBatchesThatAreDueFirst(t *testing.T) {
+	chain := chaintest.NewChain(t, protocoltest.NewFixture(4, 4, 4))
+	batches, expected := signSequence(chain, 0, 80, 200, 2048)
+	chain.CommitBlock(1, batches[20:]...)
+	chain.CommitBlock(1, batches[1:19]...)
+	require.Equal(t, expected[:19*200], listEntryIDs(chain.CommitBlock(1, batches[0])))
+}
+
+func TestAbandonedSequenceDoesNotBlockTheNext(t *testing.T) {
+	chain := chaintest.NewChain(t, protocoltest.NewFixture(4, 4, 4))
+	abandoned, _ := signSequence(chain, 0, 60, 200, 2048)
+	chain.CommitBlock(1, abandoned[1:]...)
+	for _, index := range []uint32{0, 2, 1} {
+		sequence := protocol.Sequence{ID: protocol.SequenceID{1}, Index: index}
+		chain.CommitBlock(1, chain.SignInSequence(protocoltest.GetSigner(0, "payment"), sequence, abandoned[index].Operations...))
+	}
+	require.EqualValues(t, 3*200, chain.State.GetHead().Checkpoint.LedgerSize)
+}
+
+func TestBatchesOfOneChainBlockNeedNoBuffer(t *testing.T) {
+	chain := chaintest.NewChain(t, protocoltest.NewFixture(4, 4, 4))
+	batches, expected := signSequence(chain, 0, 60, 200, 2048)
+	slices.Reverse(batches)
+	require.Equal(t, expected, listEntryIDs(chain.CommitBlock(1, batches...)))
+}
+
+func TestDueBatchSkipsTheEarlierIndexes(t *testing.T) {
+	chain := chaintest.NewChain(t, protocoltest.NewFixture(4, 4, 4))
+	batches, ids := signSequence(chain, 0, 5, 1, 0)
+	chain.CommitBlock(1, batches[1:4]...)
+	due := chain.SignInSequence(protocoltest.GetSigner(0, "payment"), protocol.Sequence{Index: 2, IsDue: true}, batches[2].Operations...)
+	diff := chain.CommitBlock(1, due)
+	require.Equal(t, ids[2:4], listEntryIDs(diff))
+	require.False(t, diff.Records.HasBufferedBatch(0, protocol.Sequence{Index: 1}))
+	require.Equal(t, ids[4:], listEntryIDs(chain.CommitBlock(1, due, batches[4])), "a replay must not lower the next index")
+}

@@ -241,11 +241,16 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 
 func (m *Machine) restoreItem(item Item, request *orderedRequest) {
 	if operation := item.operation; item.batch == nil {
-		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), holder: request, knownCutoffMs: item.knownCutoffMs}
+		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), knownCutoffMs: item.knownCutoffMs}
+		logged.holder = request.selectHolder(operation)
 		logged.isVersion4 = item.isVersion4
 		restored := m.restoreRecord(logged)
 		request.addRow(logged, restored)
-		if restored != nil && restored.operation == operation && restored.holder == nil { // It replaces a client's batch.
+		switch {
+		case restored == nil || restored.operation != operation:
+		case logged.holder == nil:
+			m.effects.Items = append(m.effects.Items, item)
+		case restored.holder == nil: // It replaces a client's batch.
 			restored.holder = request
 			m.assignBacklog(restored)
 		}

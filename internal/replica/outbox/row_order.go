@@ -22,9 +22,18 @@ type orderedRequest struct {
 	sequence *sequence   // That of the last row that has left rows, or nil.
 }
 
-// addRow appends row, the record of a submitted attempt or nil, unless it repeats a row that r holds.
+// selectHolder returns the record.holder of an attempt of operation in r, which may be nil. A token's revocation has no order:
+// it must not wait for that token's payments, nor share a batch with operations that need a payment key.
+func (r *orderedRequest) selectHolder(operation *protocol.Operation) *orderedRequest {
+	if operation.Kind.RevokesToken() {
+		return nil
+	}
+	return r
+}
+
+// addRow appends row, the record of a submitted attempt or nil, unless attempt has no order or repeats a row that r holds.
 func (r *orderedRequest) addRow(attempt, row *record) {
-	if row == attempt || (row != nil && row.holder != r) {
+	if attempt.holder == r && (row == attempt || (row != nil && row.holder != r)) {
 		r.rows = append(r.rows, row)
 	}
 }

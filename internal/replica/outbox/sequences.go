@@ -29,7 +29,7 @@ func (s *sequence) isFinished() bool { return s == nil || len(s.batches) == 0 }
 
 // getExtension returns the extension of s.batches[offset].
 func (s *sequence) getExtension(offset int) protocol.Sequence {
-	return protocol.Sequence{ID: s.id, Index: s.nextIndex - uint32(len(s.batches)-offset)}
+	return protocol.Sequence{ID: s.id, Index: s.nextIndex - uint32(len(s.batches)-offset), IsDue: offset == 0}
 }
 
 // newSequenceID returns an ID that differs between the member's nodes, and between the runs of one node.
@@ -87,18 +87,14 @@ func (m *Machine) advanceSequences() {
 	})
 }
 
-// resendBatches sends the batches of own that are neither in transit nor buffered. If the ledger has deleted the
-// sequence, or waits for a batch that the node no longer sends, all batches leave again under a new ID.
+// resendBatches sends the batches of own that are neither in transit nor buffered. It also sends a buffered first batch that
+// waits for an earlier one, whose rows have ended in another way: through another node, a cancellation or their expiry.
 func (m *Machine) resendBatches(own *sequence) {
 	records, self := m.final.Records, m.config.Self
-	isRestarted := records.GetNextBatchIndex(self, own.id) < own.getExtension(0).Index
-	if isRestarted {
-		own.batches = slices.DeleteFunc(own.batches, func(batch sequenceBatch) bool { return !slices.ContainsFunc(batch.rows, m.isSendable) })
-		own.id, own.nextIndex = m.newSequenceID(own.batches[0].rows[0]), uint32(len(own.batches))
-	}
 	for offset := range own.batches {
 		batch, extension := &own.batches[offset], own.getExtension(offset)
-		if isRestarted || (batch.isDeferred && !records.HasBufferedBatch(self, extension)) {
+		isBlocked := extension.IsDue && records.GetNextBatchIndex(self, own.id) < extension.Index
+		if batch.isDeferred && (isBlocked || !records.HasBufferedBatch(self, extension)) {
 			batch.isDeferred = false
 			m.sendRows(batch.rows, &extension)
 			m.metrics.resentSequenceBatches.Inc()

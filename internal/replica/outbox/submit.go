@@ -104,7 +104,7 @@ func (m *Machine) AdmitRows(s *Submission) {
 		if result.Err != nil {
 			continue
 		}
-		attempt := &record{operation: result.Operation, holder: s.request}
+		attempt := &record{operation: result.Operation, holder: s.request.selectHolder(result.Operation)}
 		*result = m.admitOperation(attempt, s)
 		if !s.isUnordered && isPostponement(result.Err) {
 			s.rowRefusal = result.Err

@@ -3,6 +3,7 @@ package outboxservice
 import (
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -21,6 +22,10 @@ func (s *Service) runRouter() error {
 		s.router.HandleBlock(arrived.arrivalTime, arrived.block)
 		s.monitor.recordStage(arrived.arrivalTime, stageIncluded, arrived.block.Batches)
 	}
+	handleCommit := func(diffs []*ledger.Diff) {
+		s.router.HandleCommit(s.config.GetTime(), diffs)
+		s.delivery.recordCommit(s.config.Network, s.config.Self, diffs)
+	}
 	for {
 		select {
 		case <-s.stopped:
@@ -29,12 +34,15 @@ func (s *Service) runRouter() error {
 		case arrived := <-s.routerBlocks:
 			handleBlock(arrived)
 		case diffs := <-s.routerCommits:
-			s.router.HandleCommit(s.config.GetTime(), diffs)
-			s.delivery.recordCommit(s.config.Network, s.config.Self, diffs)
+			handleCommit(diffs)
 		case notice := <-s.quotaNotices:
 			s.router.HandleQuotaNotice(s.config.GetTime(), notice)
 			s.delivery.recordDelivery()
 		case items := <-s.routerItems:
+			// items can resend a batch of a queued commit. Before that commit, the router would discard it as a repeat.
+			for range len(s.routerCommits) {
+				handleCommit(<-s.routerCommits)
+			}
 			s.router.AddItems(items)
 		}
 		// A block that waits in the queue must not count as overdue.

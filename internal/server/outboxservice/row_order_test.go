@@ -124,3 +124,43 @@ func TestRequestCannotFollowAnUnknownID(t *testing.T) {
 		requireResults(t, own.Submit(t.Context(), rows[1:], options), outbox.StatusPending)
 	})
 }
+
+func TestRowsThatAnotherNodeHasEndedCauseNoResendOfBufferedBatches(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		rows := own.newOrderedRows(40)
+		own.submitInRequests(rows, len(rows))
+		c.commitBlock(nil)
+		batches := slices.DeleteFunc(c.takeBatches(), func(batch *protocol.Batch) bool { return batch.Operations[0].ID == rows[0].ID })
+		slot := c.commitBlock(append(batches, c.chain.SignBatch(rows[:2]...))).Checkpoint.Slot
+		c.commitBlock(nil)
+		// The router has repeated the other batches before that commit.
+		resent := slices.DeleteFunc(c.takeBatches(), func(batch *protocol.Batch) bool { return batch.Reference.Slot < slot })
+		require.Equal(t, 1, len(resent))
+		c.commitBlock(resent)
+		require.Len(t, c.ledger.entries, len(rows))
+		own.requireEmpty()
+	})
+}
+
+func TestNodeWithoutAPaymentKeySendsSeveralTokenRevocations(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+			transfer := own.newOrderedRows(1)[0]
+			own.submitOperations(transfer)
+			own.config.PaymentSigner = nil
+			own.restartAfterPowerLoss()
+			var revocations []protocol.Operation
+			for number := range byte(40) {
+				revocations = append(revocations, protocol.BuildTokenRevocation(c.genesis.Configuration, 0, protocol.OperationID{number}, transfer.ExpiresAtMs))
+			}
+			own.submitInRequests(revocations, len(revocations))
+			if isRestarted {
+				own.restartAfterPowerLoss()
+			}
+			for range 4 {
+				c.commitBlock(c.takeBatches())
+			}
+			requireResults(t, own.submitOperations(revocations...), slices.Repeat([]any{outbox.StatusFinal}, len(revocations))...)
+		})
+	}
+}

@@ -228,8 +228,8 @@ func (s *Service) HandleTentativeChain(chain []*ledger.Diff) { s.machine.Observe
 // HandleCommit reports diffs that the store has committed. It does not block.
 func (s *Service) HandleCommit(diffs []*ledger.Diff) {
 	if len(diffs) > 0 {
+		offerEvent(s, s.routerCommits, diffs) // It must precede the items that the machine derives from diffs.
 		offerEvent(s, s.commits, diffs)
-		offerEvent(s, s.routerCommits, diffs)
 	}
 }
 

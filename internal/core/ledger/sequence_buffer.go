@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// The buffer holds the early batches of sequences from one chain block to the next.
+
+// bufferedBatchChargeBytes far exceeds the memory of a key. It bounds tableBufferedBatches, which each chain block scans.
+const bufferedBatchChargeBytes = 8 << 10
+
+// bufferPool bounds tableBufferedBatches.
+var bufferPool = memoryPool{tableBufferBytes, 64 << 20, 2}
+
+// encodeBufferKey returns a key of tableBufferedBatches, which starts with the sequence's key in tableSequences.
+func encodeBufferKey(sequenceKey string, index uint32) string {
+	return string(binary.BigEndian.AppendUint32([]byte(sequenceKey), index))
+}
+
+// HasBufferedBatch reports whether a batch of member with that sequence and index waits for its execution.
+func (r *Records) HasBufferedBatch(member protocol.MemberIndex, sequence protocol.Sequence) bool {
+	return r.GetValue(tableBufferedBatches, encodeBufferKey(encodeMemberKey(member, sequence.ID[:]), sequence.Index)) != ""
+}
+
+// countPrecedingBatches returns how many batches must execute before that with the buffer key. It is negative for a completed index.
+func (r *Records) countPrecedingBatches(key string) int64 {
+	state := decodeSequenceState(r.GetValue(tableSequences, key[:sequenceKeySizeBytes]))
+	return int64(binary.BigEndian.Uint32([]byte(key[sequenceKeySizeBytes:]))) - int64(state.nextIndex)
+}
+
+// listBufferKeys returns the keys of tableBufferedBatches and of e.earlyBatches in ascending order.
+func (e *execution) listBufferKeys() []string {
+	keys := slices.Collect(maps.Keys(e.earlyBatches))
+	for key := range e.layer.Records.IterateTable(tableBufferedBatches, "") {
+		keys = append(keys, key)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// addEarlyBatch keeps the first copy for a key.
+func (e *execution) addEarlyBatch(key string, batch *protocol.Batch) {
+	if e.earlyBatches == nil {
+		e.earlyBatches = map[string]*protocol.Batch{}
+	}
+	if e.earlyBatches[key] == nil && e.layer.Records.GetValue(tableBufferedBatches, key) == "" {
+		e.earlyBatches[key] = batch
+	}
+}
+
+// readBufferedBatch returns the batch with a key from listBufferKeys.
+func (e *execution) readBufferedBatch(key string) (*protocol.Batch, error) {
+	if batch := e.earlyBatches[key]; batch != nil {
+		return batch, nil
+	}
+	return protocol.DecodeBatch([]byte(e.layer.Records.GetValue(tableBufferedBatches, key)))
+}
+
+func (e *execution) removeBufferedBatch(key string) {
+	delete(e.earlyBatches, key)
+	if encoded := e.layer.Records.GetValue(tableBufferedBatches, key); encoded != "" {
+		e.setValue(tableBufferedBatches, key, "")
+		e.chargeMemory(bufferPool, decodeMemberKey(key), -bufferedBatchChargeBytes-len(encoded))
+	}
+}
+
+// storeEarlyBatches moves e.earlyBatches to tableBufferedBatches, unless a limit prevents it. Their node then sends them again.
+func (e *execution) storeEarlyBatches() {
+	for keys := e.listBufferKeys(); len(e.earlyBatches) > 0; {
+		endIndex := 1
+		for endIndex < len(keys) && decodeMemberKey(keys[endIndex]) == decodeMemberKey(keys[0]) {
+			endIndex++
+		}
+		e.storeMemberBatches(keys[:endIndex])
+		keys = keys[endIndex:]
+	}
+}
+
+// storeMemberBatches is storeEarlyBatches for all buffer keys of one member. If its share of bufferPool is full, the batches that
+// are due first evict those that are due last. Otherwise the end of a large request would keep its start out of the buffer.
+func (e *execution) storeMemberBatches(keys []string) {
+	member, precedingCounts := decodeMemberKey(keys[0]), make(map[string]int64, len(keys))
+	for _, key := range keys {
+		precedingCounts[key] = e.layer.Records.countPrecedingBatches(key)
+	}
+	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(cmp.Compare(precedingCounts[a], precedingCounts[b]), cmp.Compare(a, b)) })
+	lastIndex := len(keys) - 1
+	for index, key := range keys {
+		batch := e.earlyBatches[key]
+		delete(e.earlyBatches, key)
+		if batch == nil || batch.Reference.Slot >= e.layer.Checkpoint.Slot || e.exceedsSequenceLifetime(batch.Reference.Slot) ||
+			!e.ensureSequence(member, key[:sequenceKeySizeBytes]) {
+			continue
+		}
+		for ; lastIndex >= index; lastIndex-- {
+			if e.chargeMemory(bufferPool, member, bufferedBatchChargeBytes+len(batch.Encoded)) {
+				e.setValue(tableBufferedBatches, key, string(batch.Encoded))
+				break
+			}
+			e.removeBufferedBatch(keys[lastIndex])
+		}
+	}
+}
