@@ -22,6 +22,9 @@ A model of these rules ran random schedules with lagging nodes, variants, retrie
 The real command then made 1,800 runs of 150 files at a primary and its secondary, three of each file at a time, with moved, deleted and corrected rows, added IDs, two
 references, retries, timeouts and cancellations. 451 rows were paid, none twice. Execution rejected 35 rows that had passed their node's search.
 
+An independent tester (a model) added kills, pauses, stalls, wiped and old disks, key rotations, approvals and reservations: 7,173 runs of 1,433 files, in which it found
+one [misleading refusal](bug-refusal-calls-unpaid-row-paid.md). Ten files of 9,001 rows kept their order, nine of them across a change of node, and none of 311 transfers was returned twice by concurrent variants of a pacs.004.
+
 ## Reports
 
 A rejection is permanent, but a row's report follows its retries, so a lagging node could report a paid row as rejected.
@@ -51,6 +54,14 @@ The new build also has fingerprints, whose share was not measured separately.
 
 The manifest costs no latency, since it replaces the first row that 0.3.0 sent alone. A failure costs one finality. A large file is now uploaded once more, for the
 search for equal payments. Cancelling 48,000 rows took 26 s, with one request per ID.
+
+That search explains most of the difference for CSV, since the node runs it before and during the submission. The first one now uses four concurrent requests.
+These are medians of seven alternating runs of 20,000 rows, at load averages of 17 to 40:
+
+| | 0.3.0 | With `--allow-equal-payments`, which skips both searches | With both | Its dry run |
+|---|---|---|---|---|
+| Sequential requests | 2.0 s | 2.3 s | 3.1 s | 1.1 s |
+| Concurrent requests | 2.0 s | 2.2 s | 2.7 s | 0.6 s |
 
 ## Wrong guesses
 

@@ -14,6 +14,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/paymentcontent"
 )
 
+// searchConcurrency bounds the cores of the node that one file's search for equal payments uses.
+const searchConcurrency = 4
+
 const equalPaymentAdvice = "If these are the same payments, send the original file as it was first sent, which pays nothing twice. " +
 	"If they are additional payments, add --allow-equal-payments"
 
@@ -95,10 +98,16 @@ func (p *Plan) addEqualPayment(index int, detail string) {
 }
 
 func (p *Plan) findEqualPayments(ctx context.Context, indexes []int) ([]client.EqualPayment, error) {
-	if len(indexes) == 0 {
-		return nil, nil
-	}
-	return p.node.FindEqualPayments(ctx, p.listRequests(indexes))
+	parts := slices.Collect(slices.Chunk(indexes, maxChunkLength))
+	payments := make([][]client.EqualPayment, len(parts))
+	err := runConcurrently(ctx, searchConcurrency, len(parts), func(ctx context.Context, partIndex int) (err error) {
+		payments[partIndex], err = p.node.FindEqualPayments(ctx, p.listRequests(parts[partIndex]))
+		for offset := range payments[partIndex] {
+			payments[partIndex][offset].Index += partIndex * maxChunkLength
+		}
+		return err
+	})
+	return slices.Concat(payments...), err
 }
 
 // exemptReleasedRows sets DuplicateCheck.EarlierID where one of payments is another row of this file that an earlier
