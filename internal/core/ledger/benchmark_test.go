@@ -20,7 +20,7 @@ const (
 )
 
 func newLargeChain(b *testing.B, accountsPerMember int) *chaintest.Chain {
-	fixture := protocoltest.NewVersion2Fixture(benchmarkMemberCount, 50, 100)
+	fixture := protocoltest.NewFixture(benchmarkMemberCount, 50, 100)
 	balances := bytes.NewBuffer(fixture.Balances)
 	for index := range benchmarkMemberCount * accountsPerMember {
 		fmt.Fprintf(balances, "member-%03d,account-%d,USD,1000000\n", index%benchmarkMemberCount, index/benchmarkMemberCount)

@@ -68,7 +68,9 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 			e.storeAttempts()
 			e.storeFingerprints()
 		}
-		extendLog(target.Diff)
+		counter := newEntryCounter(target.Configuration)
+		extendLog(target.Diff, counter)
+		e.storeEntryCounts(counter)
 	}
 	if e.session != nil {
 		var next *protocol.Configuration

@@ -30,13 +30,14 @@ func HashChildren(left, right protocol.Hash) protocol.Hash {
 }
 
 // extendLog appends the entries of diff to the log of its summary, which is still the parent's.
-func extendLog(diff *Diff) {
+func extendLog(diff *Diff, counter entryCounter) {
 	frontier := slices.Clone(diff.Frontier)
 	var format protocol.LogFormat
 	if !diff.Configuration.IsVersion2() {
 		format.UntimedEntryCount = math.MaxUint64
 	}
 	for entry := range diff.GetEntries() {
+		counter.addEntry(entry.Operation)
 		node := MerkleNode{Index: entry.Position, Hash: entry.ComputeLeafHash(format)}
 		for node.Index%2 == 1 { // A right child completes its parent.
 			lastIndex := len(frontier) - 1

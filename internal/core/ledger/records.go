@@ -45,6 +45,7 @@ const (
 	tableBufferedBatches                // Key in tableSequences, index -> encoded batch.
 	tableSequenceBytes                  // Member -> its use of sequencePool.
 	tableBufferBytes                    // Member -> its use of bufferPool.
+	tableEntryCounts                    // First member -> countGroup, as variable-length integers.
 
 	tableCount
 )

@@ -88,7 +88,9 @@ func (e *execution) storeMemberBatches(keys []string) {
 	for _, key := range keys {
 		precedingCounts[key] = e.layer.Records.countPrecedingBatches(key)
 	}
-	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(cmp.Compare(precedingCounts[a], precedingCounts[b]), cmp.Compare(a, b)) })
+	slices.SortFunc(keys, func(a, b string) int {
+		return cmp.Or(cmp.Compare(precedingCounts[a], precedingCounts[b]), cmp.Compare(a, b))
+	})
 	lastIndex := len(keys) - 1
 	for index, key := range keys {
 		batch := e.earlyBatches[key]
