@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -91,20 +92,29 @@ func describeDecodingError(err error) *client.Problem {
 }
 
 func describeSemanticError(err *json.SemanticError) *client.Problem {
-	field := formatPointer(err.JSONPointer)
+	field, goType := formatPointer(err.JSONPointer), cmp.Or(err.GoType, reflect.TypeFor[any]())
+	if goType.Kind() == reflect.Pointer {
+		goType = goType.Elem()
+	}
 	switch {
 	case field == "":
 		return newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "expected a JSON object")
 	case errors.Is(err.Err, json.ErrUnknownName):
 		return newFieldProblem(http.StatusBadRequest, field, "unknown field")
-	case err.GoType == reflect.TypeFor[time.Time]():
+	case goType == reflect.TypeFor[time.Time]():
 		return withReason("DT01", newFieldProblem(http.StatusBadRequest, field, `expected an RFC 3339 time such as "2030-01-31T12:00:00Z"`))
-	case err.GoType == reflect.TypeFor[[]byte]():
+	case goType == reflect.TypeFor[[]byte]():
 		return newFieldProblem(http.StatusBadRequest, field, "expected a base64 string")
 	case err.JSONPointer.LastToken() == "amount":
 		return withReason("AM12", newFieldProblem(http.StatusBadRequest, field, `expected a decimal string such as "12.50"; a JSON number can lose precision`))
-	case err.GoType == reflect.TypeFor[string]():
+	case goType.Kind() == reflect.String:
 		return newFieldProblem(http.StatusBadRequest, field, "expected a string")
+	case goType.Kind() == reflect.Slice:
+		return newFieldProblem(http.StatusBadRequest, field, "expected a JSON array")
+	case goType.Kind() == reflect.Bool:
+		return newFieldProblem(http.StatusBadRequest, field, "expected true or false")
+	case goType.ConvertibleTo(reflect.TypeFor[int]()):
+		return newFieldProblem(http.StatusBadRequest, field, "expected an integer in the range of %s", goType.Kind())
 	}
 	return newFieldProblem(http.StatusBadRequest, field, "expected a JSON object")
 }

@@ -85,3 +85,10 @@ func TestProducerWithoutItsConsensusKeyWarns(t *testing.T) {
 		t.Errorf("expected no problem with a rotated key, actual %q", actual)
 	}
 }
+
+func TestReadOnlyNodeDoesNotAttributeItsStateToTheSigners(t *testing.T) {
+	report := client.NodeStatus{State: client.NodeStalled, Peers: client.PeerCounts{ConnectedCount: 3}}
+	if addDiagnosis(&report, observations{isReadOnly: true}); report.Reason != "" {
+		t.Errorf("expected no diagnosis, actual %q", report.Reason)
+	}
+}

@@ -95,7 +95,7 @@ func (n *node) buildReport(status consensus.Status, clockOffset time.Duration) a
 		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(peers), TotalCount: len(peers)},
 		Evidence: listEvidence(epoch, status),
 	}
-	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: n.getSlotAge(status.TipSlot)}
+	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: n.getSlotAge(status.TipSlot), isReadOnly: epoch.IsReadOnly()}
 	observed.isRemoved = int(n.self) < len(epoch.Members) && epoch.Members[n.self].State == protocol.MemberRemoved
 	for _, signer := range epoch.Signers {
 		if observed.isSigner && !n.isReachable(signer) {
