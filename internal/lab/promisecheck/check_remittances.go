@@ -101,10 +101,20 @@ func (c *checker) checkDeadline(transfer *entry, stalls []interval) {
 			deadlineMs += stall.end.Sub(stall.start).Milliseconds()
 		}
 	}
-	if isVersion4 { // A timeout waits until a block's anchor has passed the deadline.
-		deadlineMs += minStallLag.Milliseconds()
+	if isVersion4 {
+		deadlineMs = c.findAnchoredTimeMs(deadlineMs)
 	}
 	c.assertTrue(lastOpenMs <= deadlineMs+deadlineErrorMs, nil, "%v was still open %d ms after its deadline, until %v", transfer, lastOpenMs-deadlineMs, decision)
+}
+
+// findAnchoredTimeMs returns the time from which the anchors of new blocks follow deadlineMs: clockError after the first report of a
+// later checkpoint. A delay above minStallLag is a stall, which deadlineMs includes.
+func (c *checker) findAnchoredTimeMs(deadlineMs int64) int64 {
+	anchoredAtMs := deadlineMs + minStallLag.Milliseconds()
+	if index := slices.IndexFunc(c.checkpoints, func(item checkpointReport) bool { return item.Time.UnixMilli() > deadlineMs }); index >= 0 {
+		anchoredAtMs = min(anchoredAtMs, c.checkpoints[index].receivedAt.Add(clockError).UnixMilli())
+	}
+	return anchoredAtMs
 }
 
 func (c *checker) checkReturns() {

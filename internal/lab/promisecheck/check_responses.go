@@ -32,13 +32,19 @@ func (c *checker) isRememberedBy(a, later *origin) bool {
 	return a.node == later.node && a.receivedAt.Before(later.sentAt) && !c.schedules[a.node].losesDisk(a.sentAt, later.receivedAt)
 }
 
-// findUnresolvedResponses returns an acknowledgement of each transfer that has neither an entry nor an
-// expiry marker, unless the node has lost its disk since or stays down.
+// isResolved reports whether id has an entry, or an expiry marker that a node has reported.
+func (c *checker) isResolved(id uuid.UUID) bool {
+	isExpired := func(item *response) bool { return item.state.status == client.StatusExpired }
+	return c.entriesByID[id] != nil || (c.findOutcome(id) != nil && slices.ContainsFunc(c.responsesByID[id], isExpired))
+}
+
+// findUnresolvedResponses returns an acknowledgement of each transfer for which isResolved is false,
+// unless the node has lost its disk since or stays down.
 func (c *checker) findUnresolvedResponses() (unresolved []response) {
 	for id, responses := range c.responsesByID {
 		index := slices.IndexFunc(responses, func(item *response) bool {
 			schedule := &c.schedules[item.node]
-			return c.findOutcome(id) == nil && item.isAcknowledged() && !schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration))
+			return !c.isResolved(id) && item.isAcknowledged() && !schedule.isDown && !schedule.losesDisk(item.sentAt, c.loadStart.Add(maxDuration))
 		})
 		if index >= 0 {
 			unresolved = append(unresolved, *responses[index])

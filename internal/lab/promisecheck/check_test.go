@@ -178,6 +178,7 @@ var plantedFaults = map[string]map[string]func(*record){
 		"accepted":  func(r *record) { r.responses[refusedResponse].state.status = client.StatusPending },
 	},
 	"acknowledged": {
+		"marker that no node reports": func(r *record) { r.responses[expiredResponse].state.status = client.StatusPending },
 		"never terminal": func(r *record) {
 			r.responses[expiredResponse].state.status, r.ledger = client.StatusPending, r.ledger[:markerPosition]
 		},

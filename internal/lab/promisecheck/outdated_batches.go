@@ -25,11 +25,12 @@ func (c *checker) hasOutdatedBatch(item *response) bool {
 }
 
 // collectOutdatedIDs returns the IDs of unresolved for which the acknowledging node has responded with client.CodeOutdatedSignature.
+// That excuses no node of the debtor, which can sign again by itself.
 func (c *checker) collectOutdatedIDs(unresolved []response) map[uuid.UUID]bool {
 	ids := map[uuid.UUID]bool{}
 	for _, item := range unresolved {
 		for _, later := range c.responsesByID[item.request.id] {
-			if later.node == item.node && later.hasCode(client.CodeOutdatedSignature) {
+			if later.node == item.node && c.getMemberName(item.node) != item.request.getDebtor() && later.hasCode(client.CodeOutdatedSignature) {
 				ids[item.request.id] = true
 			}
 		}
