@@ -35,6 +35,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Getting every block to every signer](block-availability.md)
 - [Catching up](catch-up.md)
 - [Slow links and gray nodes](slow-links.md)
+- [The collapse on full links](full-links.md)
 - [The backlog of a split](split-backlog.md)
 
 ## Submission
@@ -138,6 +139,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 ## Testing and reviews
 
 - [Devnets and network emulation](devnet.md)
+- [Real packets in the lab](real-packets.md)
 - [The simulator](simulator.md)
 - [CPU and bandwidth in the simulator](simulator-costs.md)
 - [Adversaries that also run on real nodes](adversaries.md)

@@ -42,7 +42,27 @@ and no cost for dead connections and redials. Treat a simulated `crash` tail as 
 
 The agreement in `byzantine` is partly luck. It is one seed, and the protocol and the behaviors changed between the commits.
 
-Also absent: TCP's congestion control, the transport's queue limits, the API, the outbox, and repeated execution.
+Also absent: TCP's congestion control, the transport's queue limits, the API and the outbox.
+
+## Shared links and repeated execution
+
+The model above had no downlink, and charged for a block once, however often a reorganization executed it. With `Config.LinkMbit`, all senders
+now share a node's downlink, on which a vote waits for at most 100 ms, and the node knows its uplink's rate. `Config.ExecutionTimePerByte`
+moves 4 of the 10 ns/B to each execution: `BenchmarkReorganization` takes 1.0 to 2.5 µs per transfer, or 2 to 5 ns/B.
+
+| 25 nodes on `wan`, p50/p99 in s | Simulated, 3 seeds | [Packets](full-links.md), TCP | Packets, datagrams |
+|---|---|---|---|
+| 8,000/s, 200 Mbit/s | 1.07/1.53 | 1.6 to 2.0/2.2 to 3.8 | 1.6 to 1.7/2.4 to 2.8 |
+| 2,000/s, 50 Mbit/s | 0.95/1.46 | 1.65/2.59 | |
+| 8,000/s, 1 Gbit/s; packets with an intermediate build | 0.72/1.07 | 2.0/2.8 | 1.1/1.85 |
+
+Nothing was fitted. **Real packets take about 1.5 to 1.9 times as long**, and cold TCP more, because the model has no slow start, no dropped
+packet and no error in the measured rate. It did reproduce the collapse of an intermediate build, with a p99 of 62 s, and ranked the admission
+rules as the packet runs did. Scaled transfers are invisible to routers, so `link-overload` uses real memos.
+
+`simulate` sets both values by default. The older tests with fixed seeds set neither: any change of timing amounts to new seeds, and a third of the seeds
+of `false-region-voting` on 20 nodes with 1% loss exceed 12 s. Over 24 seeds, its worst 10 s averaged 11.0 s before and 10.3 s with both.
+When slow nodes also paid their slowdown for every execution, `TestOverloadIsRefusedAtItsSource` kept about 70% of the capacity instead of 90%.
 
 ## Speed
 
