@@ -46,8 +46,8 @@ func listCancellableIDs(ctx context.Context, reader attemptReader, file *File) (
 		return nil, err
 	}
 	for index := range rows {
-		if rows[index].firstID != "" && rows[index].last == nil {
-			ids = append(ids, rows[index].firstID)
+		if id := rows[index].getNextID(); id != "" { // No manifest shows whether another node holds a retry of a stated ID.
+			ids = append(ids, id)
 		}
 	}
 	if file.hasReference() && file.getKind() == protocol.KindTransfer {
