@@ -174,6 +174,7 @@ func (c *Connection) countRequests() int {
 	return c.requestCount
 }
 
+// Close also removes c from its table, and ends its handshake and its wait.
 func (c *Connection) Close() error {
 	c.table.mutex.Lock()
 	c.moveToListLocked(nil)
