@@ -5,7 +5,7 @@ Runs are `bench --packets` with 25 nodes on `wan`, over TCP with BBR unless stat
 ## Problem
 
 8,000 transfers/s need 37 Mbit/s, yet links of 200 Mbit/s gave a p99 of 12.3 s on 32 cores. On 12 cores, where the forwarder also fell behind,
-finality stopped. Twice what 25 Mbit/s carry stopped it too: 14,000 of 160,000 transfers were final after 100 s. The bytes by message type
+finality stopped. Twice what 25 Mbit/s carry stopped it too: 14,000 of 200,000 transfers were final after 100 s. The bytes by message type
 of the first of these two collapses showed why:
 
 | Traffic | Needed | Sent |
