@@ -26,6 +26,8 @@ type record struct {
 
 	// holder is the request that has not released the operation to the router yet, or nil.
 	holder *orderedRequest
+	// isOrdered is set once the operation has left as a row of an orderedRequest.
+	isOrdered bool
 	// sequence is that in which the operation left, or nil.
 	sequence *sequence
 

@@ -38,6 +38,12 @@ func (r *orderedRequest) addRow(attempt, row *record) {
 	}
 }
 
+// canSend reports whether r holds row, or may send a copy of it, which spares the later rows a wait for its outcome.
+// The second execution is a duplicate. A copy of another request's row could overtake the earlier rows of that request.
+func (r *orderedRequest) canSend(row *record) bool {
+	return row.holder == r || (row.holder == nil && !row.isOrdered && row.batch == nil)
+}
+
 // trimRows removes the last rows that r does not hold, because no row follows them.
 func (r *orderedRequest) trimRows() {
 	for len(r.rows) > 0 && r.rows[len(r.rows)-1].holder != r {
@@ -93,7 +99,7 @@ func (m *Machine) releaseRequest(request *orderedRequest) {
 				m.clearHolder(first)
 			}
 			request.rows = request.rows[1:]
-		case first.holder == request:
+		case request.canSend(first):
 			m.releaseBatch(request)
 		case first.sequence != nil && (first.sequence == request.sequence || request.sequence.isFinished()):
 			request.sequence, request.rows = first.sequence, request.rows[1:]
@@ -113,7 +119,7 @@ func (m *Machine) releaseBatch(request *orderedRequest) {
 	}
 	rows := request.rows[:countCapacity(m.config.Network, func(yield func(*protocol.Operation) bool) {
 		for _, row := range request.rows {
-			if row.holder != request || !yield(row.operation) {
+			if !request.canSend(row) || !yield(row.operation) {
 				return
 			}
 		}
@@ -133,7 +139,7 @@ func (m *Machine) releaseBatch(request *orderedRequest) {
 }
 
 func (m *Machine) clearHolder(row *record) {
-	if row.holder = nil; !row.isResolved {
+	if row.holder, row.isOrdered = nil, true; !row.isResolved {
 		m.assignBacklog(row)
 	}
 }

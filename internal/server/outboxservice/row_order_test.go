@@ -164,3 +164,20 @@ func TestNodeWithoutAPaymentKeySendsSeveralTokenRevocations(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestThatRepeatsASingleTransferDoesNotWaitForIt(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		rows := own.newOrderedRows(9)
+		own.submitOperations(rows[4])
+		c.commitBlock(nil)
+		single := c.takeBatches()
+		own.submitOperations(rows...)
+		c.commitBlock(nil)
+		batches := slices.DeleteFunc(c.takeBatches(), func(batch *protocol.Batch) bool { return batch.Digest == single[0].Digest })
+		slices.Reverse(batches)
+		require.EqualValues(t, len(rows), c.commitBlock(batches).Checkpoint.LedgerSize)
+		for index := range rows {
+			require.EqualValues(t, index, c.ledger.entries[rows[index].GetKey()].Position)
+		}
+	})
+}
