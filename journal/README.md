@@ -79,6 +79,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 ## Governance
 
 - [Running only two protocol versions](two-live-versions.md)
+- [Review of the tests that changed with version 4](version-4-test-review.md)
 - [Governance: tallies by hash, and bounded validation](governance-state.md)
 - [Governance rules of protocol version 2](governance-rules.md)
 - [Guards on governance](governance-guards.md)

@@ -41,7 +41,7 @@ migrates the rest. `TestOldLedgerIsReadOnlyUntilThePreviousReleaseActivatesVersi
 - **Two metrics had been zero since version 2,** and three benchmarks divided by one of them. They now divide by the finalizations.
 - **The genesis version is part of a simulator seed,** because the producer schedule follows from the genesis hash. With version 4, two attacks no longer showed
   their expected tactics, and one run showed the known issue `byzantine-region-voids-reports`: 99 refusals and a p99.9 of 15.95 s. The other 11 seeds
-  stayed below 11.4 s, and the 12 on version 3 below 10.5 s. Those tests keep their version 3 genesis, and so their scenarios. The issue is **not fixed**. To reproduce it:
+  stayed below 11.4 s, and the 12 on version 3 below 10.5 s. Those tests kept their version 3 genesis, until a [review](version-4-test-review.md) added version 4 to all but one. The issue is **not fixed**. To reproduce it:
   `lindqvist-lab simulate --scenario byzantine --network harsh --nodes 20 --duration 30s --behaviors false-region-large --seeds 1 --protocol-version 4`.
 - **Relays save less than the test claimed.** With 45 signers they saved 29% of the messages, not half, since a region has five relays and not three. The test now has
   75 signers, of which a third are relays as before. The default uses relays from 60 signers on.
@@ -55,4 +55,4 @@ Both runs had seven signers, on one machine that was overloaded by other work.
 - `mixed-faults-activation` now has secondary nodes. In the first of two runs, the nodes refused the proposal because a signer that had lost its disk 28 s earlier did not
   count as voting yet. In the second, that signer voted again 7 s before the proposal, and the activation took 2.7 s. A recovery can wait 15 s for a view change, which
   is the likely cause; the first run's logs were not kept. The schedule is unchanged.
-  The scenario has not passed yet: both runs that reached version 4 had violations, while that version's rules and their checks were still changing.
+  Both runs that reached version 4 had violations, while that version's rules and their checks were still changing. The scenario [passed later](version-4-test-review.md).
