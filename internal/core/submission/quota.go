@@ -176,13 +176,24 @@ func countAppliedDecisions(batch *protocol.Batch, outcomes []protocol.Outcome) (
 	return count
 }
 
+// hasRejectionCost excludes the rejections that an honest member gets for a whole outbox: after an outage, and when it ends a
+// thief's operations. rejectionCostFactor would then keep it from paying for minutes.
+func hasRejectionCost(outcome protocol.Outcome) bool {
+	switch outcome {
+	case protocol.OutcomeExpiredEntry, protocol.OutcomeCancelled, protocol.OutcomeFenced, protocol.OutcomeCutOff:
+		return false
+	default:
+		return outcome.IsRejection()
+	}
+}
+
 // countRejectedBytes divides the encoded size of batch among its operations in proportion to their sizes.
 func countRejectedBytes(batch *protocol.Batch, outcomes []protocol.Outcome) int {
 	rejectedBytes, totalBytes := 0, 0
 	for index, outcome := range outcomes {
 		sizeBytes := batch.Operations[index].GetMaxSizeBytes()
 		totalBytes += sizeBytes
-		if outcome.IsRejection() && outcome != protocol.OutcomeExpiredEntry { // An outage expires an honest member's operations.
+		if hasRejectionCost(outcome) {
 			rejectedBytes += sizeBytes
 		}
 	}
