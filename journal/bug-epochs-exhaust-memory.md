@@ -24,7 +24,7 @@ With 400 signers, the epoch of an update retains 115 KB instead of 147 KB, of wh
 A change edits a deep copy, and sharing happens once its epoch is complete, so no rule of governance can modify an earlier epoch. An epoch also shares the index
 of names until 32 nodes have been added, and drops its cached schedule when it ends. With 400 signers, an epoch now retains 15 KB instead of 115 KB.
 
-In one run of the reproducer, an idle node peaked at 163 MiB after 100 updates, 228 MiB after 1,000, and 243 MiB after 1,500. Its short mode misled us first: from 150 updates it
+In one run of the reproducer, an idle node peaked at 163 MiB after 100 updates, 228 MiB after 1,000, and 260 MiB after all 1,584. Its short mode misled us first: from 150 updates it
 still projected 1,182 MiB, against 1,362 MiB before the change, because it extrapolated the growth of the first 100, which does not continue.
 
 Pointers had two traps that the compiler did not report. Two loops over old keys cleared a field of what had been a copy, which review found. And `null` in a receipt's
