@@ -67,6 +67,25 @@ func TestLookupFollowsRetriesReturnsAndEveryMatch(t *testing.T) {
 	page.WaitForText("", "#transfer .rejected")
 }
 
+func TestRejectionShowsItsReasonAndLinksToItsRetry(t *testing.T) {
+	t.Parallel()
+	const retryID = "8a562c67-ca16-49e6-a45a-8eeaefbe7d1d"
+	page, setResponse := openScriptedConsole(t)
+	listing := newTransferPage(client.StatusRejected, client.StatusFinal)
+	rejection, retry := &listing.Transfers[0], &listing.Transfers[1]
+	rejection.Reason, rejection.RetryID, retry.ID = "AM05", retryID, retryID
+	setResponse("transfers?limit=10&cursor=&type=&status=&direction=&counterparty=", listing)
+	setResponse("transfers/member-123/"+transferID, *rejection)
+	setResponse("transfers/member-123/"+retryID, *retry)
+	for _, expected := range []string{"AM05", "…1be6f011", "…efbe7d1d"} {
+		page.WaitForText(expected)
+	}
+	page.SubmitField("#transfer-id", "member-123/"+transferID)
+	page.WaitForText(retryID, "#transfer .rejected")
+	page.RunSteps(chromedp.Click(chromedp.CSS("#transfer button")))
+	page.WaitForText("member-123/"+retryID, "#transfer .final")
+}
+
 func TestLookupTakesEveryFormOfAnID(t *testing.T) {
 	t.Parallel()
 	page, setResponse := openScriptedConsole(t)

@@ -1,4 +1,4 @@
-// Looks up one transfer, and follows it for as long as it is shown: a retry can follow a rejection, and a return a payment.
+// Looks up one transfer, and follows it for as long as it is shown: a decision can follow a reservation, and a return a payment.
 
 /** @import {Account, Operation, Party} from "./api.js" */
 
@@ -42,7 +42,7 @@ function listFields(operation) {
     ["Ledger time", operation.time],
     [isTentative ? "Reason (can change)" : "Reason", joinParts([operation.reason, operation.reason_detail], ": ")],
     ["Settle by", operation.settle_by],
-    ["Retry ID", operation.retry_id],
+    ["Retry ID", operation.retry_id && drawRetryLink(operation.debtor, operation.retry_id)],
     ["Decide by", operation.decision_deadline],
     ["Returned", operation.returned_amount],
     ["Debtor and ID", `${operation.debtor}/${operation.id}`],
@@ -126,9 +126,20 @@ function startLookup() {
   void refreshLookup();
 }
 
-/** @param {Operation} transfer */
+/** @param {string} debtor @param {string} retryID */
+function drawRetryLink(debtor, retryID) {
+  const link = createHTML("button", { type: "button", class: "link", title: `Look up ${debtor}/${retryID}` }, retryID);
+  link.addEventListener("click", () => {
+    getInput("debtor").value = debtor;
+    getInput("transfer-id").value = retryID;
+    startLookup();
+  });
+  return link;
+}
+
+/** Shows the suffix of the ID, because UUIDs of version 7 and retry IDs share their prefixes. @param {Operation} transfer */
 export function drawLink(transfer) {
-  const link = createHTML("button", { type: "button", class: "link", title: `Show ${transfer.id}` }, `${transfer.id.slice(0, 8)}…`);
+  const link = createHTML("button", { type: "button", class: "link", title: `Show ${transfer.id}` }, `…${transfer.id.slice(-8)}`);
   link.addEventListener("click", () => showTransfer(transfer));
   return link;
 }

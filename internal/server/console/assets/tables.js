@@ -88,6 +88,9 @@ const listPaymentCells = (operation) => [
   describeMemo(operation),
 ];
 
+/** @param {Operation} operation */
+const drawOutcome = (operation) => createHTML("span", { title: operation.reason_detail ?? "" }, drawStatus(operation), ` ${operation.reason ?? ""}`);
+
 const payments = createTable(
   "payments",
   "No such payment.",
@@ -96,7 +99,7 @@ const payments = createTable(
     return `transfers?${new URLSearchParams([...Object.entries(paging), ...filters])}`;
   },
   (/** @type {{transfers: Operation[], undetermined?: {debtor: string, id: string}[]}} */ page) => [
-    ...page.transfers.map((transfer) => [drawLink(transfer), formatTime(transfer.time), drawStatus(transfer), ...listPaymentCells(transfer)]),
+    ...page.transfers.map((transfer) => [drawLink(transfer), formatTime(transfer.time), drawOutcome(transfer), ...listPaymentCells(transfer)]),
     ...(page.undetermined ?? []).map(({ debtor, id }) => [id, "", "undetermined", debtor, "", "", ""]),
   ],
 );
