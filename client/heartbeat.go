@@ -50,9 +50,8 @@ func (m *heartbeatMonitor) recordHeartbeat(heartbeat Heartbeat, hasTentativeEven
 	return nil
 }
 
-// getIdleTimeout is long until a heartbeat has had a checkpoint, because release 0.1.0 sends one only every 5 s.
 func (m *heartbeatMonitor) getIdleTimeout() time.Duration {
-	if m.hasFailoverNodes && !m.checkpointTime.IsZero() {
+	if m.hasFailoverNodes {
 		return maxCheckpointSilence
 	}
 	return eventIdleTimeout

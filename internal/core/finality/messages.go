@@ -65,7 +65,7 @@ func readCitation(reader *codec.Reader) Citation {
 // VoteMessage carries the votes of one signer.
 type VoteMessage struct {
 	Votes     []protocol.Vote
-	Citations []Citation // No signer sends or uses them. They remain in the encoding.
+	Citations []Citation // Unused. Signers of protocol version 1 send them to a read-only node.
 }
 
 // GetType implements protocol.Message.

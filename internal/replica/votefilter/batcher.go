@@ -43,16 +43,10 @@ type roundKey struct {
 	view protocol.View
 }
 
-// heldVote is a vote with the citations of its message.
-type heldVote struct {
-	protocol.Vote
-	citations []finality.Citation
-}
-
 // round holds at most one vote per signer.
 type round struct {
 	hasVoted  map[protocol.MemberIndex]bool
-	heldVotes []heldVote
+	heldVotes []protocol.Vote
 	// isSplit means that some vote has named another checkpoint than the first vote did.
 	firstCheckpoint protocol.Checkpoint
 	isSplit         bool
@@ -66,10 +60,10 @@ func NewBatcher(config BatcherConfig) *Batcher {
 // AddVotes takes a message from an authenticated peer. It returns the error of the votes that it did not
 // hold. An invalid vote among the held ones is dropped.
 func (b *Batcher) AddVotes(from protocol.MemberIndex, message *finality.VoteMessage) error {
-	unheld := &finality.VoteMessage{Citations: message.Citations}
-	var batch []heldVote
+	unheld := &finality.VoteMessage{}
+	var batch []protocol.Vote
 	for _, vote := range b.config.Filter.dropObsoleteVotes(message).Votes {
-		isHeld, released := b.holdVote(from, heldVote{vote, message.Citations})
+		isHeld, released := b.holdVote(from, vote)
 		if batch = append(batch, released...); !isHeld {
 			unheld.Votes = append(unheld.Votes, vote)
 		}
@@ -87,7 +81,7 @@ func (b *Batcher) AddVotes(from protocol.MemberIndex, message *finality.VoteMess
 
 // holdVote counts vote in its round, and returns the votes that are due for verification. It counts only
 // the sender's own vote, so that no peer can fill a round.
-func (b *Batcher) holdVote(from protocol.MemberIndex, vote heldVote) (isHeld bool, released []heldVote) {
+func (b *Batcher) holdVote(from protocol.MemberIndex, vote protocol.Vote) (isHeld bool, released []protocol.Vote) {
 	highestView := b.config.Filter.getHighestView()
 	epoch, err := b.config.Filter.network.GetEpoch(vote.View.Epoch)
 	if err != nil || vote.Signer != from || !epoch.IsSigner(from) || vote.Kind == protocol.VoteTieBreak || !isNearView(vote.View, highestView) {
@@ -130,13 +124,13 @@ func (b *Batcher) releaseRound(r *round) {
 	b.deliverBatch(votes)
 }
 
-func (b *Batcher) deliverBatch(votes []heldVote) {
+func (b *Batcher) deliverBatch(votes []protocol.Vote) {
 	if len(votes) == 0 {
 		return
 	}
 	messages := make([]protocol.Signed, 0, len(votes))
 	for _, vote := range votes {
-		message := b.config.Filter.dropObsoleteVotes(&finality.VoteMessage{Votes: []protocol.Vote{vote.Vote}, Citations: vote.citations})
+		message := b.config.Filter.dropObsoleteVotes(&finality.VoteMessage{Votes: []protocol.Vote{vote}})
 		if len(message.Votes) > 0 {
 			messages = append(messages, message)
 		}

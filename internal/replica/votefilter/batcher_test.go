@@ -3,7 +3,6 @@ package votefilter
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -125,20 +124,6 @@ func TestDoubleVoteIsNotHeld(t *testing.T) {
 	}
 	if !slices.Contains(f.deliveredSigners, 1) {
 		t.Errorf("expected the double vote of signer 1, actual votes of %v", f.deliveredSigners)
-	}
-}
-
-func TestHeldVoteKeepsItsCitation(t *testing.T) {
-	f := newBatcherFixture(7)
-	var actual protocol.Message
-	f.config.Deliver = func(_ protocol.MemberIndex, message protocol.Message) { actual = message }
-	vote := signVote(f.filter, 2, protocol.VoteNotarize, 1, 1)
-	expected := &finality.VoteMessage{Votes: []protocol.Vote{vote}, Citations: []finality.Citation{{View: vote.View, Nominator: 5}}}
-	if err := f.AddVotes(2, expected); err != nil || actual != nil {
-		t.Fatalf("expected the vote to be held, actual %v, error %v", actual, err)
-	}
-	if f.timers[0](); !reflect.DeepEqual(expected, actual) {
-		t.Errorf("expected %v, actual %v", expected, actual)
 	}
 }
 

@@ -152,7 +152,7 @@ func (f *Filter) dropObsoleteVotes(message *finality.VoteMessage) *finality.Vote
 	}
 	votes := slices.DeleteFunc(slices.Clone(message.Votes), isObsolete)
 	f.droppedVoteCount.Add(uint64(len(message.Votes) - len(votes)))
-	return &finality.VoteMessage{Votes: votes, Citations: message.Citations}
+	return &finality.VoteMessage{Votes: votes}
 }
 
 // verifyCertificates substitutes a known certificate instead of dropping it, because the first copy

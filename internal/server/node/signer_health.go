@@ -15,10 +15,9 @@ import (
 )
 
 func (n *node) newSignerTracker() *signerhealth.Tracker {
-	return &signerhealth.Tracker{Self: n.self, StartTime: time.Now(), GetConnection: func(peer protocol.MemberIndex) (bool, bool) {
-		capabilities, _ := n.transport.GetCapabilities(peer)
+	return &signerhealth.Tracker{Self: n.self, StartTime: time.Now(), IsConnected: func(peer protocol.MemberIndex) bool {
 		// Reports must not keep an occasional connection open.
-		return n.isReachable(peer) && n.transport.IsKeptConnected(peer), capabilities.MessageTypes.Contains(signerhealth.TypeReport)
+		return n.isReachable(peer) && n.transport.IsKeptConnected(peer)
 	}}
 }
 
@@ -49,8 +48,7 @@ func (n *node) runSignerReports(ctx context.Context) error {
 		}
 		report.Failures, _ = n.signerTracker.AssessSigners(now, epoch.Signers)
 		connectedPeers := slices.DeleteFunc(slices.Clone(n.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool {
-			isLive, handlesReports := n.signerTracker.GetConnection(peer)
-			return peer == n.self || !isLive || !handlesReports
+			return peer == n.self || !n.signerTracker.IsConnected(peer)
 		})
 		if now.Sub(reportedAt) >= signerhealth.ReportInterval || isReportOutdated || report.IsVoting != previous.IsVoting || !slices.Equal(report.Failures, previous.Failures) {
 			reportedAt, previous, informedPeers = now, *report, nil

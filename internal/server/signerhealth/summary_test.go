@@ -13,7 +13,7 @@ import (
 func TestSummaryOmitsOutdatedFailures(t *testing.T) {
 	const finalSlot, quorum = 100, 3
 	now, isConnected := time.Now(), true
-	tracker := &Tracker{StartTime: now, GetConnection: func(protocol.MemberIndex) (bool, bool) { return isConnected, true }}
+	tracker := &Tracker{StartTime: now, IsConnected: func(protocol.MemberIndex) bool { return isConnected }}
 	passSamples := func(count int) {
 		for range count {
 			now = now.Add(SampleInterval)

@@ -30,8 +30,8 @@ type receivedReport struct {
 type Tracker struct {
 	Self      protocol.MemberIndex
 	StartTime time.Time
-	// GetConnection describes the connection to a peer. Release 0.1.0 sends no reports.
-	GetConnection func(protocol.MemberIndex) (isLive, sendsReports bool)
+	// IsConnected reports whether this node has a live connection to a peer.
+	IsConnected func(protocol.MemberIndex) bool
 
 	mutex      sync.Mutex
 	isVoting   bool
@@ -96,8 +96,7 @@ func (t *Tracker) ListNonVoters(now time.Time, signers []protocol.MemberIndex) (
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, signer := range signers {
-		isLive, sendsReports := t.GetConnection(signer)
-		lacksReport := signer != t.Self && isLive && sendsReports && t.reports[signer].Report == nil
+		lacksReport := signer != t.Self && t.IsConnected(signer) && t.reports[signer].Report == nil
 		if lacksReport || slices.ContainsFunc(failures, func(failure Failure) bool { return failure.Signer == signer }) {
 			nonVoters = append(nonVoters, signer)
 		}
@@ -109,12 +108,11 @@ func (t *Tracker) observeSignerLocked(now time.Time, signer protocol.MemberIndex
 	if signer == t.Self {
 		return CauseNotVoting, !t.isVoting
 	}
-	isLive, sendsReports := t.GetConnection(signer)
 	switch report := t.reports[signer]; {
-	case !isLive:
+	case !t.IsConnected(signer):
 		return CauseUnreachable, true
 	case now.Sub(report.arrivalTime) > maxReportAge:
-		return CauseLagging, sendsReports && now.Sub(t.StartTime) > maxReportAge
+		return CauseLagging, now.Sub(t.StartTime) > maxReportAge
 	case report.isLagging:
 		return CauseLagging, true
 	default:

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAssessSigners(t *testing.T) {
-	const finalSlot, releasedSigner, plainMember = 100, 4, 9
+	const finalSlot, lastConnectedSigner, plainMember = 100, 4, 9
 	type reports = map[protocol.MemberIndex]*Report
 	newReport := func(failures ...Failure) *Report {
 		return &Report{IsVoting: true, FinalSlot: finalSlot, Failures: failures}
@@ -21,16 +21,16 @@ func TestAssessSigners(t *testing.T) {
 		reports  reports
 		expected string
 	}{
-		"a signer observes each cause": {0, time.Hour, reports{1: {IsVoting: true, FinalSlot: finalSlot - 1}, 2: {FinalSlot: finalSlot}},
+		"a signer observes each cause": {0, time.Hour, reports{1: {IsVoting: true, FinalSlot: finalSlot - 1}, 2: {FinalSlot: finalSlot}, 4: newReport()},
 			"[{1 lagging} {2 not_voting} {3 lagging} {5 unreachable} {6 unreachable}] 0"},
 		"a plain member follows the majority": {plainMember, time.Hour, reports{
 			0: newReport(Failure{5, CauseLagging}), 1: newReport(Failure{5, CauseLagging}), 2: newReport(Failure{5, CauseLagging}),
-			3: newReport(Failure{0, CauseUnreachable}, Failure{6, CauseUnreachable})}, "[{5 lagging}] 0"},
+			3: newReport(Failure{0, CauseUnreachable}, Failure{6, CauseUnreachable}), 4: newReport()}, "[{5 lagging}] 0"},
 		"a plain member before the first report": {plainMember, time.Second, nil, "[] 2"},
 	} {
 		now := time.Now()
-		tracker := &Tracker{Self: test.self, StartTime: now.Add(-test.uptime), GetConnection: func(peer protocol.MemberIndex) (bool, bool) {
-			return peer <= releasedSigner, peer != releasedSigner
+		tracker := &Tracker{Self: test.self, StartTime: now.Add(-test.uptime), IsConnected: func(peer protocol.MemberIndex) bool {
+			return peer <= lastConnectedSigner
 		}}
 		for index := range protocol.Slot(lagSampleCount) {
 			tracker.RecordOwnState(true, finalSlot+index)

@@ -86,12 +86,9 @@ func (e *Exporter) fetchReceipt(ctx context.Context) error {
 	if err != nil || len(page.Entries) == 0 {
 		return errors.Join(errors.New("the node did not return its last entry"), err)
 	}
-	// The look-up of the entry's ID may give another entry, or none. A node of release 0.1.0 takes no position.
+	// The look-up of the entry's ID may give another entry, or none.
 	last := page.Entries[0]
 	e.receipt, err = e.node.GetReceipt(ctx, last.Debtor, last.ID, client.Options{OmitMemos: true, Position: last.Position})
-	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Field == "position" {
-		e.receipt, err = e.node.GetReceipt(ctx, last.Debtor, last.ID, client.Options{OmitMemos: true})
-	}
 	if err != nil {
 		return err
 	}
