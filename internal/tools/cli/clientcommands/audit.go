@@ -101,7 +101,7 @@ func describeAudit(report *audit.Report) []field {
 		{"Audit", "passed for ledger " + report.Ledger},
 		{"Checkpoint", fmt.Sprintf("%s, certified in epoch %d", formatLedgerSize(report.Checkpoint.LedgerSize, report.Checkpoint.Time), report.Checkpoint.Epoch)},
 		{"Log root", report.Checkpoint.LogRoot},
-		{"Outcomes", fmt.Sprintf("%d applied, %d rejected", report.AppliedCount, report.RejectedCount)},
+		{"Outcomes", fmt.Sprintf("%d applied, %d rejected or expired", report.AppliedCount, report.RejectedCount)},
 		{"Accounts", strconv.Itoa(report.AccountCount)},
 	}
 	for _, supply := range report.Supplies {
