@@ -122,7 +122,7 @@ func newReservedCommand(environment *environment) *cobra.Command {
 	return command
 }
 
-// describeDetails returns the fields of policies, reservations and returns. Those without a value are not printed.
+// describeDetails returns the label and the fields of policies, reservations and returns. Those without a value are not printed.
 func describeDetails(operation *client.Operation) []field {
 	fields := []field{
 		{"Incoming", formatPolicy(operation.Incoming, operation.TimeoutSeconds)},
@@ -130,6 +130,7 @@ func describeDetails(operation *client.Operation) []field {
 		{"Returned", operation.ReturnedAmount},
 		{"Settle by", formatTime(operation.SettleBy)},
 		{"Decide by", formatTime(operation.DecisionDeadline)},
+		{"Label", operation.Label},
 	}
 	if operation.DecisionPosition != nil {
 		fields = append(fields, field{"Decision", fmt.Sprintf("at position %d", *operation.DecisionPosition)})

@@ -183,6 +183,7 @@ func describeReceipt(verified *receipt.Receipt) []field {
 		Type: verified.Type, ID: verified.ID, Status: client.Status(verified.Status), Reason: verified.Reason, ReasonDetail: verified.ReasonDetail,
 		Debtor: verified.Debtor, DebitAccount: verified.DebitAccount, Creditor: verified.Creditor, CreditAccount: verified.CreditAccount,
 		Amount: verified.Amount, Currency: verified.Currency, Memo: verified.Memo + string(verified.BinaryMemo), Position: &verified.Position,
+		Details: client.Details(verified.Details),
 	}
 	if verified.CounterCurrency != "" {
 		operation.CounterLeg = &client.CounterLeg{DebitAccount: verified.CounterDebitAccount, CreditAccount: verified.CounterCreditAccount,
