@@ -14,8 +14,15 @@ func Serve(ctx context.Context, listener net.Listener, handler *Handler, tlsConf
 	defer background.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, runTask := range handler.backgroundTasks {
-		background.Go(func() { runTask(ctx) })
-	}
+	background.Go(func() { handler.RunBackgroundTasks(ctx) })
 	return handler.httpServer.Serve(ctx, listener, handler, tlsConfig)
+}
+
+// RunBackgroundTasks is the part of Serve that needs no socket. It returns once ctx and every task have ended.
+func (h *Handler) RunBackgroundTasks(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for _, runTask := range h.backgroundTasks {
+		tasks.Go(func() { runTask(ctx) })
+	}
+	tasks.Wait()
 }
