@@ -82,7 +82,7 @@ func (p *Plan) adoptRetries(ctx context.Context) error {
 			retry = &client.Operation{ID: retry.ID, Status: StatusRefused, Reason: "AM05", ReasonDetail: "another run has retried it with another " + field}
 		}
 		result.setOperation(retry)
-		result.IsRepeat = true
+		result.IsRepeat, p.requests[index].ID = true, retry.ID // repeatReserved must wait for the retry.
 		return nil
 	})
 }

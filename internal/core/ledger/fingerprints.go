@@ -72,14 +72,29 @@ func (e *execution) applyTransfer(operation *protocol.Operation) protocol.Outcom
 		return e.applyUncheckedTransfer(operation)
 	}
 	// Equal payments have different digests under different keys.
-	if !fingerprint.AllowsEqual && int(fingerprint.KeyGeneration) != len(e.layer.Configuration.Members[operation.Member].Keys.Memo)-1 {
+	isKeyOutdated := int(fingerprint.KeyGeneration) != len(e.layer.Configuration.Members[operation.Member].Keys.Memo)-1
+	if !fingerprint.AllowsEqual && (isKeyOutdated || e.followsOutdatedKeyPayment(operation.Member, fingerprint)) {
 		return protocol.OutcomeOutdatedFingerprint
 	}
 	outcome := e.applyWithFingerprint(operation, fingerprint, false)
+	if isKeyOutdated && !outcome.IsRejection() {
+		key := encodeMemberKey(operation.Member, outdatedKeyDigest[:])
+		e.replaceFingerprintWrites(key, e.layer.Records.getFingerprintWrites(key), fingerprintWrites{lastSlot: e.layer.Checkpoint.Slot})
+	}
 	if e.mayExecuteVersion3Batch() && !fingerprint.AllowsEqual && !outcome.IsRejection() {
 		e.recordPublicFields(operation)
 	}
 	return outcome
+}
+
+// outdatedKeyDigest stands for every transfer that allowed equal payments and paid under an outdated memo key. The prefix
+// differs from those of protocol.GetReturnDigest and encodePublicFieldsKey.
+var outdatedKeyDigest = protocol.FingerprintDigest{0xfe}
+
+// followsOutdatedKeyPayment reports whether member has paid, after fingerprint.CheckedSlot, a digest that execution cannot compare.
+func (e *execution) followsOutdatedKeyPayment(member protocol.MemberIndex, fingerprint protocol.Fingerprint) bool {
+	return fingerprint.KeyGeneration > 0 &&
+		e.layer.Records.getFingerprintWrites(encodeMemberKey(member, outdatedKeyDigest[:])).lastSlot > fingerprint.CheckedSlot
 }
 
 // applyWithFingerprint is applyPostings, unless another origin has paid fingerprint after its CheckedSlot. With

@@ -106,7 +106,7 @@ func (d *driver) runRequest(request func(context.Context)) { <-d.startRequest(re
 func (d *driver) observeResults(n *node, results []client.Result, err error) {
 	for index, result := range results {
 		if result.Operation != nil && index < 4 {
-			d.t.Logf("  node %d: %s is %s %s", n.index, result.ID, result.Operation.Status, result.Operation.Reason)
+			d.t.Logf("  node %d: %s is %s %s", n.index, result.ID, result.Status, result.Reason)
 		} else if result.Error != nil {
 			err = result.Error
 		}

@@ -132,7 +132,7 @@ func (m *model) observeBlock(parent *ledger.Summary, diff *ledger.Diff) {
 		}
 		switch kind := operation.Kind; {
 		case kind.IsDecision() && entry.Outcome == protocol.OutcomeApplied:
-			m.observeDecision(entry, diff.Blocks[0].Header.Anchor.Slot)
+			m.observeDecision(entry, diff.Blocks[0].Anchor.Slot)
 		case kind == protocol.KindReturn && entry.Outcome == protocol.OutcomeApplied:
 			m.observeReturn(operation)
 		case kind == protocol.KindExpiryMarker:

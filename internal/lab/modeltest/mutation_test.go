@@ -41,7 +41,7 @@ var mutations = []mutation{
 	{"expiry signed across a gap", ruleOneOutcome, "replica/outbox/sweep.go", "case «mustWait»:", false},
 	{"no fingerprint check in execution", ruleFingerprints, "core/ledger/fingerprints.go", "«next.otherOriginSlot > checkedSlot»", false},
 	{"no search for equal payments", ruleFingerprints, "server/duplicatecheck/transfers.go", "«s.isRecent(payment)»", false},
-	{"outdated memo key", ruleFingerprints, "core/ledger/fingerprints.go", "«!fingerprint.AllowsEqual» && int(fingerprint.KeyGeneration)", false},
+	{"outdated memo key", ruleFingerprints, "core/ledger/fingerprints.go", "(«isKeyOutdated» ||", false},
 	{"5 days for messages", ruleFingerprints, "server/duplicatecheck/transfers.go", "if «s.content.HasEndToEndID»", false},
 	{"search across a gap", ruleFingerprints, "server/duplicatecheck/transfers.go", "«len(c.gaps) > 0»", false},
 	{"no search for equal returns", ruleFingerprints, "server/duplicatecheck/returns.go", "«total > 0» && !allowsEqual", false},

@@ -201,10 +201,11 @@ var scenarios = map[string]struct {
 		transfer.SettleBy = transfer.ExpiresAt
 		d.submitTransfers(primary, nil, transfer)
 		d.commitBlocks(2)
-		d.decideTransfer(uuid.MustParse(transfer.ID), true)
-		acceptances := d.delayBatches()
+		// The creditor's node would limit the expiry of its acceptance to settle_by.
+		entry := d.model.ids[uuid.MustParse(transfer.ID)].entry
+		acceptance := d.chain.SignBatch(protocoltest.NewLinked(2, protocol.KindAcceptance, protocol.NewOriginal(entry.Operation, entry.Position), nil))
 		d.stallFinality(3 * time.Second)
-		d.commitBatches(acceptances...)
+		d.commitBatches(acceptance)
 		d.requireStatus(uuid.MustParse(transfer.ID), client.StatusRejected)
 	}},
 	"message deadline without settle_by in a stall": {protocol.Version4, func(d *driver, primary, _ *node) {

@@ -66,13 +66,15 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 		if operation.ExpiresAtMs >= min(minExpiryMs, maxExpiryMs+1) || (!head.Configuration.IsVersion4() && batch.Member != m.config.Self) {
 			expiryErr = cmp.Or(checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs), expiryErr)
 		}
-		// A comparison of plaintexts would let any key confirm a guessed memo. checkBatch refuses the attempt.
-		result, isAttempt := Result{}, true
+		// A comparison of plaintexts would let any key confirm a guessed memo.
+		result, isAttempt, needsComparison := Result{}, true, true
 		if hasAuthority || !m.differsFromStored(operation) {
 			result, isAttempt = m.classifyRequest(operation, true)
-			isCompared := errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
+			needsComparison = errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
 			isAttempt = isAttempt || m.replacesBatch(batch, operation, result.record)
-			isAttempt = isAttempt || (isCompared && !hasAuthority) // The store can have advanced.
+		}
+		if needsComparison && !hasAuthority { // checkBatch admits a passed operation without authority, although its ID is used.
+			isAttempt, obstacle = true, cmp.Or(obstacle, describeMissingAuthority(batch, head))
 		}
 		if first := firstAttempts[operation.ID]; first != nil && isAttempt && hasAuthority {
 			result = Result{Err: m.compareContent(operation, first)}
@@ -90,7 +92,9 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 			results[index].Err = expiryErr
 		default:
 			results[index] = result
-			if expiryErr == nil && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(batch, operation) {
+			// After the activation of protocol version 4, a replay of batch gives an expired operation an entry.
+			mayGetEntry := expiryErr == nil || (!head.Configuration.IsVersion4() && operation.ExpiresAtMs <= maxExpiryMs)
+			if mayGetEntry && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(batch, operation) {
 				obstacle = fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
 				if errors.Is(result.Err, ErrUndetermined) {
 					obstacle = fmt.Errorf("operation %d of the batch: %w", index, result.Err)
@@ -141,7 +145,7 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 	case !canExecute && m.isSignatureOutdated(batch, &batch.Operations[newIndexes[0]]):
 		return ErrOutdatedSignature
 	case !submission.HasAuthorityAt(head.Configuration, batch, m.getFinalTimeMs()) && (canExecute || !m.hasOwnPaymentKey(batch, head)):
-		return fmt.Errorf("%w: key %s cannot sign these operations of member %d in epoch %d", ErrUnauthorized, batch.Key, batch.Member, head.Configuration.Number)
+		return describeMissingAuthority(batch, head)
 	case canExecute && !m.config.Store.HasChainBlock(batch.Reference):
 		return fmt.Errorf("%w: block %s of slot %d is not a final block within the maximum lifetime", ErrUnknownReference, batch.Reference.Block, batch.Reference.Slot)
 	case !hasPayment && int(m.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
@@ -152,6 +156,10 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 		loadErr = m.checkLoad()
 	}
 	return cmp.Or(loadErr, m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))
+}
+
+func describeMissingAuthority(batch *protocol.Batch, head *ledger.Summary) error {
+	return fmt.Errorf("%w: key %s cannot sign these operations of member %d in epoch %d", ErrUnauthorized, batch.Key, batch.Member, head.Configuration.Number)
 }
 
 // isSignatureOutdated reports whether batch had authority once, and can no longer get the entry of its passed operation.
