@@ -1,5 +1,7 @@
 # Order of a request's rows
 
+Superseded by [sequences](sequences.md).
+
 ## Problem
 
 A large request goes to several producers at once, and their blocks have no fixed order. In 5 of 18 large files whose first
