@@ -74,7 +74,7 @@ type deliverySampler struct {
 
 // sampledState is the part of a socket that deliverySampler.mutex guards.
 type sampledState struct {
-	peer int
+	peer *peer
 	// hasNewData is set from a write until the next sample.
 	isWatched, hasNewData bool
 	// firstCount is the deliveredCount at which the watch began.
@@ -105,7 +105,11 @@ func (d *deliverySampler) sampleSockets() {
 		d.mutex.Lock()
 		interval := time.Since(sampledAt)
 		d.sockets = slices.DeleteFunc(d.sockets, func(s *socket) bool {
-			s.reportDeliveryLocked(interval)
+			state, isKnown := readTCPState(s.Conn)
+			if isKnown {
+				s.sampled.reportDelivery(time.Now(), state, interval)
+			}
+			s.sampled.isWatched, s.sampled.hasNewData = s.sampled.hasNewData || state.hasUndeliveredData, false
 			return !s.sampled.isWatched
 		})
 		sampledAt, isBusy = sampledAt.Add(interval), len(d.sockets) > 0
@@ -113,17 +117,17 @@ func (d *deliverySampler) sampleSockets() {
 	}
 }
 
-func (s *socket) reportDeliveryLocked(interval time.Duration) {
-	sampled := &s.sampled
-	state, isKnown := readTCPState(s.Conn)
-	if state.deliveredCount-sampled.firstCount < minRoundTripSegments {
+func (s *sampledState) reportDelivery(now time.Time, state tcpState, interval time.Duration) {
+	if state.deliveredCount-s.firstCount < minRoundTripSegments {
 		state.roundTrip = 0
 	}
-	if count := state.deliveredCount - sampled.deliveredCount; isKnown && count > 0 {
-		s.transport.pacer.RecordDelivery(time.Now(), uplink.Delivery{
-			Peer: sampled.peer, SizeBytes: int(count) * (state.segmentSizeBytes + segmentHeaderBytes),
-			RoundTrip: state.roundTrip, MinRoundTrip: state.minRoundTrip, Interval: interval,
+	if count := state.deliveredCount - s.deliveredCount; count > 0 {
+		// The kernel keeps its minimum for 5 minutes, so a longer route would count as a queue. That of the probes lasts about 6 s.
+		minRoundTrip := max(state.minRoundTrip, time.Duration(s.peer.liveRoundTripNs.Load()))
+		s.peer.transport.pacer.RecordDelivery(now, uplink.Delivery{
+			Peer: int(s.peer.index), SizeBytes: int(count) * (state.segmentSizeBytes + segmentHeaderBytes),
+			RoundTrip: state.roundTrip, MinRoundTrip: minRoundTrip, Interval: interval,
 		})
 	}
-	sampled.isWatched, sampled.hasNewData, sampled.deliveredCount = sampled.hasNewData || state.hasUndeliveredData, false, state.deliveredCount
+	s.deliveredCount = state.deliveredCount
 }

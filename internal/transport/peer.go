@@ -149,7 +149,7 @@ func (p *peer) attachConnection(c *connection, incarnation uint64, roundTripBoun
 	}
 	t, l, now := p.transport, &p.links[c.lane], p.transport.getUptime()
 	p.capabilities.Store(new(c.capabilities))
-	c.socket.sampled.peer = int(p.index)
+	c.socket.sampled.peer = p
 	t.metrics.lanes[c.lane].connections.Inc()
 	t.goroutines.Go(c.readFrames)
 	if c.offersDatagrams() && c.capabilities.MessageTypes.Contains(datagramCapability) {
