@@ -43,7 +43,7 @@ type engine struct {
 	resumedAt time.Duration
 	// lateUntil is when the lateness of Endpoint.GetUplink has decayed to zero.
 	lateUntil time.Duration
-	// burstLossUntil is set when a path without congestion has lost burstLossCount packets in a row.
+	// burstLossUntil is set while more than a third of the active sessions have their own. It then applies to all.
 	burstLossUntil time.Duration
 	// unreferencedSample is a sample of aggregate that still needs its reference pings.
 	unreferencedSample *ratecontrol.Sample
@@ -77,6 +77,22 @@ func (e *engine) isLossShared(now time.Duration) bool {
 		}
 	}
 	return 3*lossyCount > 2*pathCount
+}
+
+// recordBurstLoss starts the repeats of s. A peer can report false losses, so a third of the paths cannot start those of the others.
+func (e *engine) recordBurstLoss(s *Session, now time.Duration) {
+	s.burstLossUntil = now + burstLossMemory
+	pathCount, lossyCount := 0, 0
+	for _, other := range e.sessions {
+		if other.GetState() == StateActive {
+			if pathCount++; now < other.burstLossUntil {
+				lossyCount++
+			}
+		}
+	}
+	if 3*lossyCount > pathCount {
+		e.burstLossUntil = s.burstLossUntil
+	}
 }
 
 // writeBatch runs the due timers, appends the due packets to batch, and sets wakeAt. The urgent packets of all

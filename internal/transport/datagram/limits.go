@@ -31,8 +31,8 @@ const (
 	ackPacketCount = 50
 	// maxSessionReassemblyBytes bounds the symbols of a session's incomplete messages. Further symbols stay unacknowledged.
 	maxSessionReassemblyBytes = 48 << 20
-	// maxTotalReassemblyBytes bounds those of all sessions. The oldest message is dropped,
-	// because an honest peer completes its own promptly.
+	// maxTotalReassemblyBytes bounds those of all sessions. Its second half is only for sessions within an equal share of that half.
+	// No message is evicted, because its sender does not repeat the acknowledged symbols.
 	maxTotalReassemblyBytes = 256 << 20
 	// The overheads are charged per symbol and per message, so that the limits bound tiny ones too.
 	symbolOverheadBytes  = 128

@@ -47,9 +47,17 @@ func (a *assembler) isBacklogged() bool {
 	return max(a.backlogs[ClassControl].sizeBytes, a.backlogs[ClassBulk].sizeBytes) >= backlogThresholdBytes
 }
 
-func (a *assembler) hasMemoryFor(header symbolHeader) bool {
-	return a.backlogs[header.class].sizeBytes < maxBacklogBytes &&
-		(header.messageSizeBytes <= maxSymbolSizeBytes || a.incompleteBytes < maxSessionReassemblyBytes)
+func (s *Session) hasMemoryFor(header symbolHeader) bool {
+	return s.backlogs[header.class].sizeBytes < maxBacklogBytes && (header.messageSizeBytes <= maxSymbolSizeBytes || s.hasReassemblyMemory())
+}
+
+func (s *Session) hasReassemblyMemory() bool {
+	const maxChargeBytes = messageOverheadBytes + maxSymbolSizeBytes + symbolOverheadBytes
+	e := s.engine
+	if e.reassemblyBytes < e.maxReassemblyBytes/2 {
+		return s.incompleteBytes < maxSessionReassemblyBytes
+	}
+	return s.incompleteBytes < e.maxReassemblyBytes/2/len(e.sessions) && e.reassemblyBytes+maxChargeBytes <= e.maxReassemblyBytes
 }
 
 // addSymbol takes a result of parseSymbol.
@@ -90,7 +98,6 @@ func (s *Session) addSymbol(header symbolHeader, symbol []byte, now time.Duratio
 			s.queueDelivery(message)
 		}
 	}
-	s.engine.dropReassemblies(now)
 	return nil
 }
 
@@ -114,11 +121,11 @@ func (s *Session) dropReassembly(message *reassembly) {
 	s.engine.metrics.incompleteMessages.Inc()
 }
 
-// dropReassemblies enforces maxReassemblyBytes, and drops the messages that their senders have given up.
+// dropReassemblies drops the messages that their senders have given up.
 func (e *engine) dropReassemblies(now time.Duration) {
 	for e.reassemblies.Len() > 0 {
 		oldest := e.reassemblies.Front().Value.(*reassembly)
-		if e.reassemblyBytes <= e.maxReassemblyBytes && now-oldest.startedAt <= messageTimeout+maxRoundTrip {
+		if now-oldest.startedAt <= messageTimeout+maxRoundTrip {
 			return
 		}
 		oldest.session.dropReassembly(oldest)

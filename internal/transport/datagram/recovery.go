@@ -218,7 +218,7 @@ func (s *Session) resolvePacket(packet *sentPacket, isLost bool, now time.Durati
 	if isLost {
 		s.engine.metrics.lostPackets.Inc()
 		if s.consecutiveLossCount++; s.consecutiveLossCount == burstLossCount && !s.controller.IsCongested(now) {
-			s.engine.burstLossUntil = now + burstLossMemory
+			s.engine.recordBurstLoss(s, now)
 		}
 	} else {
 		s.consecutiveLossCount = 0

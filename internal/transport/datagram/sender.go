@@ -23,7 +23,7 @@ const (
 	// The advances are how far urgent packets may be ahead of the rate and the window of their path, and of the aggregate rate.
 	urgentPathAdvanceBytes      = 32 << 10
 	urgentAggregateAdvanceBytes = 128 << 10
-	// burstLossMemory is how long messages of one group are repeated after engine.burstLossUntil was set.
+	// burstLossMemory is how long messages of one group are repeated after engine.recordBurstLoss.
 	burstLossMemory = 30 * time.Second
 	// repeatGranularity lets one system call carry the repeats of many messages.
 	repeatGranularity = 5 * time.Millisecond
@@ -52,6 +52,8 @@ type sender struct {
 	queuedBytes      int
 	carriesBulkUntil time.Duration
 	isPeerBacklogged bool
+	// burstLossUntil is set when the path has lost burstLossCount packets in a row without congestion.
+	burstLossUntil time.Duration
 }
 
 type outgoingMessage struct {
@@ -143,7 +145,7 @@ func (s *Session) getRank(now time.Duration) time.Duration {
 // queueRepeat follows the first transmission of message. A message of one packet is repeated if the link has
 // spare capacity or outages have occurred, and one of one group if both hold.
 func (s *Session) queueRepeat(message *outgoingMessage, now time.Duration) {
-	hasCapacity, hasOutages := !s.isLinkFull(now), now < s.engine.burstLossUntil
+	hasCapacity, hasOutages := !s.isLinkFull(now), now < max(s.burstLossUntil, s.engine.burstLossUntil)
 	isRepeated := hasCapacity || hasOutages
 	if message.dataCount > 1 {
 		isRepeated = hasCapacity && hasOutages && message.groupCount == 1

@@ -283,7 +283,7 @@ func TestByzantineSenderHoldsBoundedMemory(t *testing.T) {
 		require.LessOrEqual(t, victim.engine.reassemblyBytes, victim.engine.maxReassemblyBytes)
 	})
 	n.runFor(time.Second)
-	require.Positive(t, readCounter(t, victim.engine.metrics.incompleteMessages))
+	require.Positive(t, readCounter(t, victim.engine.metrics.memoryLimitedPackets))
 	require.NoError(t, n.sendMessage(2, 0, ClassBulk, 500_000))
 	n.runFor(time.Second)
 	require.Equal(t, 500_000, victim.paths[2].receivedBytes)

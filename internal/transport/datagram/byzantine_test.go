@@ -1,0 +1,50 @@
+package datagram
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestByzantineSenderCannotEvictAcknowledgedSymbols(t *testing.T) {
+	t.Parallel()
+	for sizeBytes, expectsFallback := range map[int]bool{500_000: false, 3 << 20: true} {
+		n := newStarNetwork(t, 2, testDelay, testDelay)
+		victim, byzantine, honest := n.hosts[0], n.hosts[1].paths[0], n.hosts[2].paths[0]
+		victim.engine.maxReassemblyBytes = 4 << 20
+		require.NoError(t, n.sendMessage(2, 0, ClassBulk, sizeBytes))
+		n.runFor(testDelay + 40*time.Millisecond)
+		require.Positive(t, victim.paths[2].incompleteBytes)
+		for messageID := range uint64(3000) {
+			victim.receivePacket(byzantine.sealSymbol(symbolHeader{messageID: 1 + messageID, messageSizeBytes: MaxMessageSizeBytes}))
+		}
+		n.runFor(3 * time.Second)
+		if expectsFallback {
+			require.Equal(t, 1, honest.fallbackCount, "a message above the session's share must return to TCP")
+		} else {
+			require.Equal(t, sizeBytes, victim.paths[2].receivedBytes)
+		}
+	}
+}
+
+func TestOutagesOfAThirdOfThePathsStartNoRepeatsOnOthers(t *testing.T) {
+	t.Parallel()
+	const peerCount = 6
+	for lossyCount, expectsRepeat := range map[int]bool{peerCount / 3: false, peerCount/3 + 1: true} {
+		n := newStarNetwork(t, peerCount, testDelay, testDelay)
+		outageEndsAt := n.now + 20*time.Millisecond
+		n.dropsPacket = func(_, to int, _ []byte) bool { return to <= lossyCount && n.now < outageEndsAt }
+		n.broadcastMessage(ClassBulk, 12_000)
+		n.runFor(2 * time.Second)
+		isRepeated := func(recipient int) bool {
+			repeatedBytes := n.hosts[0].engine.metrics.sentBytes[repeatedPacket]
+			previousBytes := readCounter(t, repeatedBytes)
+			require.NoError(t, n.sendMessage(0, recipient, ClassBulk, 12_000))
+			n.runFor(time.Second)
+			return readCounter(t, repeatedBytes) > previousBytes
+		}
+		require.True(t, isRepeated(1), "the path with the outage")
+		require.Equal(t, expectsRepeat, isRepeated(peerCount), "outages on %d of %d paths", lossyCount, peerCount)
+	}
+}
