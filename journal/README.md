@@ -36,6 +36,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Catching up](catch-up.md)
 - [Slow links and gray nodes](slow-links.md)
 - [The collapse on full links](full-links.md)
+- [Review of the uplink's pacer and of the datagrams](network-review.md)
 - [The backlog of a split](split-backlog.md)
 
 ## Submission

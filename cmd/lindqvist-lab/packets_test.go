@@ -51,6 +51,24 @@ func TestBenchAppliesItsConditionsToRealPackets(t *testing.T) {
 	}
 }
 
+// Only counts are checked, because a loaded machine can delay any packet and cause a fallback to TCP.
+func TestNodesUseDatagramsBesideOneWithBlockedUDP(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	report := runPacketBench(t, "--datagrams --scenario harsh --nodes 4 --rate 20 --duration 8s --loss-percent 2 --udp-blocked-nodes 1")
+	if report.Packets.FilterDropCount == 0 {
+		t.Error("the firewall dropped no packet, expected the probes of the blocked paths")
+	}
+	for _, name := range []string{"lindqvist_datagram_sent_bytes_total{kind=data}", "lindqvist_datagram_sent_bytes_total{kind=parity}"} {
+		if report.Counters[name] == 0 {
+			t.Errorf("%s is 0, expected a positive count", name)
+		}
+	}
+	if count := report.Counters["lindqvist_network_invalid_messages_total"]; count != 0 {
+		t.Errorf("the nodes rejected %v messages, expected none", count)
+	}
+}
+
 func TestBenchRefusesInvalidPacketFlags(t *testing.T) {
 	t.Parallel()
 	for flags, expected := range map[string]string{

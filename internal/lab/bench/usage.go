@@ -20,10 +20,12 @@ const (
 	metricReorganizationSize = "lindqvist_largest_reorganization_entries"
 	metricReceivedBytes      = "lindqvist_network_received_bytes_total"
 	metricSentPayloadBytes   = "lindqvist_network_sent_payload_bytes_total"
+	metricSentDatagramBytes  = "lindqvist_datagram_sent_bytes_total"
 	metricSentBytes          = "lindqvist_network_sent_bytes_total"
 )
 
-// usage accumulates one node's metrics across its restarts. Labeled series are summed, except metricSentPayloadBytes.
+// usage accumulates one node's metrics across its restarts. Labeled series are summed, except metricSentPayloadBytes
+// and metricSentDatagramBytes.
 type usage struct {
 	// increases holds each counter's growth since the first scrape.
 	increases map[string]float64
@@ -59,8 +61,9 @@ func (n *node) scrapeMetrics(ctx context.Context, now time.Duration) {
 		for _, metric := range family.GetMetric() {
 			if name == metricResidentBytes || name == metricStartTime || name == metricReorganizationSize {
 				values[name] = metric.GetGauge().GetValue()
-			} else if name == metricSentPayloadBytes {
-				values[name+"{type="+metric.GetLabel()[0].GetValue()+"}"] = metric.Counter.GetValue()
+			} else if name == metricSentPayloadBytes || name == metricSentDatagramBytes {
+				label := metric.GetLabel()[0]
+				values[name+"{"+label.GetName()+"="+label.GetValue()+"}"] = metric.Counter.GetValue()
 			} else if metric.Counter != nil && (name == metricCPUSeconds || strings.HasPrefix(name, hostPrefix) || strings.HasPrefix(name, counterPrefix)) {
 				values[name] += metric.Counter.GetValue()
 			}
