@@ -10,3 +10,7 @@
 
 **Test.** `TestStateAfterAnActionIsRequestedUntilTheResponseIsNotRetryable`, which fails without the repetition. Its first version passed without the fix, because the client's own
 eight attempts covered the refusals.
+
+**Second form.** The restart can also precede the response to the action itself. The command then failed with "connection refused", in one run of
+`TestRunbookReplacesACompromisedPrimaryWithItsSecondary` on a loaded machine. The cause is inferred from that message. `SubmitAction` now repeats a request that the
+node may have stored for the same 30 s. `TestActionIsRepeatedWhileItsNodeRestarts` covers it.

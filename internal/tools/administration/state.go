@@ -111,7 +111,7 @@ var ErrRejected = errors.New("the ledger rejected the action, because another ac
 
 // SubmitAction sends a result of SignAction, and returns once it is final. Sending it again is safe.
 func SubmitAction(ctx context.Context, node *client.Client, batch client.SignedBatch) (*client.Operation, error) {
-	results, err := node.SubmitBatch(ctx, batch, client.Options{Wait: true})
+	results, err := submitAcrossRestart(ctx, node, batch)
 	switch {
 	case err != nil:
 		return nil, err

@@ -13,6 +13,22 @@ import (
 // restartTimeout bounds the wait for a node that restarts in a new role.
 const restartTimeout = 30 * time.Second
 
+// submitAcrossRestart waits for the outcome of batch. It repeats a request that the node may have stored, because an action
+// that becomes final can restart the node before its response.
+func submitAcrossRestart(ctx context.Context, node *client.Client, batch client.SignedBatch) ([]client.Result, error) {
+	for deadline := (time.Time{}); ; time.Sleep(checkpointPollInterval) {
+		results, err := node.SubmitBatch(ctx, batch, client.Options{Wait: true})
+		problem, isProblem := errors.AsType[*client.Problem](err)
+		isRefused := isProblem && (!problem.IsRetryable || (deadline.IsZero() && !problem.IsInDoubt))
+		if deadline.IsZero() {
+			deadline = time.Now().Add(restartTimeout)
+		}
+		if err == nil || isRefused || ctx.Err() != nil || time.Now().After(deadline) {
+			return results, err
+		}
+	}
+}
+
 // FetchStateAfterAction is FetchState for a node that a final action may have restarted, as a promotion does.
 // It waits for a state that includes the entry at position, because a proxy can fail over to a node that has not committed it.
 func FetchStateAfterAction(ctx context.Context, node *client.Client, position uint64) (*State, error) {
