@@ -24,3 +24,16 @@ were admitted in version 4, and the router cites the activating block while any 
 A run that planned on version 3 also sent its rows unchecked after the activation. It now asks for the check on either version, unless the node is of release 0.3.0.
 
 **Tests.** `TestRowThatIsPendingAtTheActivationDoesNotPayAfterItsVariant` and `TestRunThatSpansTheActivationChecksItsRows`. On real processes, 0 of the 6 rows now pay twice.
+
+## What a review found
+
+A second tester (a model) reproduced two more double payments in Go tests.
+
+| Sequence | Fix | Test |
+|---|---|---|
+| The variant passes its check, the old row executes, and then the variant does. The rule covered only the other order. | A paid transfer of version 3 records its public fields too, and a row that was checked before that slot gets `FF01`. | `TestVariantDoesNotPayAfterAVersion3RowThatFollowedItsCheck` |
+| A row is built on version 3, and admitted on version 4. | The version at the start of the request counts. That replaces a 503, which covered only the reading of a bulk body. | `TestRowBuiltInVersion3AndAdmittedInVersion4DoesNotPayAfterItsVariant` |
+
+Refusing such a row at its admission was rejected, because a released command repeats a refused item in a form that gets no check.
+
+**Open.** The router cites the activating block in all of its batches, so by reasoning a plain transfer of version 4 can get `FF01` too while an older transfer is pending at its node.

@@ -76,13 +76,16 @@ func (e *execution) applyTransfer(operation *protocol.Operation) protocol.Outcom
 	if !fingerprint.AllowsEqual && (isKeyOutdated || e.followsOutdatedKeyPayment(operation.Member, fingerprint)) {
 		return protocol.OutcomeOutdatedFingerprint
 	}
+	if !fingerprint.AllowsEqual && e.hasVersion3PaymentAfter(operation, fingerprint.CheckedSlot) {
+		return protocol.OutcomeOutdatedFingerprint
+	}
 	outcome := e.applyWithFingerprint(operation, fingerprint, false)
 	if isKeyOutdated && !outcome.IsRejection() {
 		key := encodeMemberKey(operation.Member, outdatedKeyDigest[:])
 		e.replaceFingerprintWrites(key, e.layer.Records.getFingerprintWrites(key), fingerprintWrites{lastSlot: e.layer.Checkpoint.Slot})
 	}
 	if e.mayExecuteVersion3Batch() && !fingerprint.AllowsEqual && !outcome.IsRejection() {
-		e.recordPublicFields(operation)
+		e.recordPublicFields(checkedRowPrefix, operation)
 	}
 	return outcome
 }

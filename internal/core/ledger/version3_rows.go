@@ -9,6 +9,12 @@ import (
 // A file's row that was signed before protocol version 4 has no fingerprint, and can execute for one maximum lifetime
 // after the activation. Execution compares such a transfer by its public fields (journal/bug-row-pending-at-activation.md).
 
+// The first byte of a digest of public fields. Both differ from those of protocol.GetReturnDigest and outdatedKeyDigest.
+const (
+	checkedRowPrefix       = 0xff // A transfer with a fingerprint.
+	version3TransferPrefix = 0xfd // A transfer without one, whose batch cites a block of version 3.
+)
+
 // findActivationSlot returns the last slot of protocol version 3, or 0 unless the ledger has changed from that version to version 4.
 func (e *execution) findActivationSlot() protocol.Slot {
 	if !e.layer.Configuration.IsVersion4() || e.network.Configuration.IsVersion4() {
@@ -24,8 +30,8 @@ func (e *execution) mayExecuteVersion3Batch() bool {
 }
 
 // encodePublicFieldsKey returns the key in tableFingerprints for the creditor, amount and currency of transfer.
-func encodePublicFieldsKey(transfer *protocol.Operation) string {
-	digest := protocol.FingerprintDigest{0xff} // The prefix differs from that of protocol.GetReturnDigest.
+func encodePublicFieldsKey(prefix byte, transfer *protocol.Operation) string {
+	digest := protocol.FingerprintDigest{prefix}
 	binary.BigEndian.PutUint16(digest[1:], uint16(transfer.Creditor))
 	binary.BigEndian.PutUint64(digest[3:], transfer.Amount)
 	copy(digest[11:], transfer.Currency[:])
@@ -33,8 +39,8 @@ func encodePublicFieldsKey(transfer *protocol.Operation) string {
 }
 
 // recordPublicFields notes that transfer is paid or reserved.
-func (e *execution) recordPublicFields(transfer *protocol.Operation) {
-	key := encodePublicFieldsKey(transfer)
+func (e *execution) recordPublicFields(prefix byte, transfer *protocol.Operation) {
+	key := encodePublicFieldsKey(prefix, transfer)
 	writes := e.layer.Records.getFingerprintWrites(key)
 	e.replaceFingerprintWrites(key, writes, fingerprintWrites{lastSlot: e.layer.Checkpoint.Slot})
 }
@@ -42,12 +48,23 @@ func (e *execution) recordPublicFields(transfer *protocol.Operation) {
 // applyUncheckedTransfer is applyPostings for a transfer without a fingerprint, unless the transfer was signed before the
 // activation and a row that may equal it has been paid since.
 func (e *execution) applyUncheckedTransfer(transfer *protocol.Operation) protocol.Outcome {
-	if e.activationSlot > 0 && e.referenceTimeMs <= e.network.GetSlotTimeMs(e.activationSlot) {
-		// Only the limit on the count can evict a fingerprint while such a transfer is unexpired.
-		records := e.layer.Records
-		if records.getFingerprintWrites(encodePublicFieldsKey(transfer)).lastSlot > 0 || records.GetNumber(tableFingerprintTotals, evictedSlotKey) > 0 {
-			return protocol.OutcomeOutdatedFingerprint
-		}
+	if e.activationSlot == 0 || e.referenceTimeMs > e.network.GetSlotTimeMs(e.activationSlot) {
+		return e.applyPostings(transfer)
 	}
-	return e.applyPostings(transfer)
+	// Only the limit on the count can evict a fingerprint while such a transfer is unexpired.
+	records, rowKey := e.layer.Records, encodePublicFieldsKey(checkedRowPrefix, transfer)
+	if records.getFingerprintWrites(rowKey).lastSlot > 0 || records.GetNumber(tableFingerprintTotals, evictedSlotKey) > 0 {
+		return protocol.OutcomeOutdatedFingerprint
+	}
+	outcome := e.applyPostings(transfer)
+	if !outcome.IsRejection() {
+		e.recordPublicFields(version3TransferPrefix, transfer)
+	}
+	return outcome
+}
+
+// hasVersion3PaymentAfter reports whether a transfer of version 3 that may equal row was paid after checkedSlot.
+func (e *execution) hasVersion3PaymentAfter(row *protocol.Operation, checkedSlot protocol.Slot) bool {
+	return e.activationSlot > 0 && checkedSlot <= e.activationSlot+e.network.Timing.CountSlots(e.network.Timing.MaxLifetimeMs) &&
+		e.layer.Records.getFingerprintWrites(encodePublicFieldsKey(version3TransferPrefix, row)).lastSlot > checkedSlot
 }

@@ -18,6 +18,8 @@ var (
 	ErrOverloaded = errors.New("the node is overloaded")
 	// ErrInvalidExpiry reports an expiry that is past, or beyond the maximum lifetime.
 	ErrInvalidExpiry = errors.New("invalid expiry")
+	// ErrSettleByPassed is the ErrInvalidExpiry of a transfer whose settle_by is past.
+	ErrSettleByPassed = fmt.Errorf("%w: settle_by has passed", ErrInvalidExpiry)
 	// ErrIDAhead reports a dated ID whose time is beyond the maximum lifetime.
 	ErrIDAhead = errors.New("the ID's time is in the future")
 	// ErrInvalidPredecessor reports a retry under the ID of the unpaid attempt, as releases up to 0.3.0 made it.

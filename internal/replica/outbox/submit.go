@@ -35,6 +35,8 @@ type SubmitOptions struct {
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 	// After, unless zero, is the ID of an operation of the member that executes before those of the submission.
 	After protocol.OperationID
+	// MayPredateVersion4 is set if the caller began to build the operations before the activation of protocol version 4.
+	MayPredateVersion4 bool
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
 	EndAdmission func()
 }
@@ -57,6 +59,7 @@ type Submission struct {
 	rowRefusal                   error // That of an earlier row, which the later ones must not overtake.
 	postponed                    postponedRows
 	isUnordered                  bool
+	mayPredateVersion4           bool
 	request                      *orderedRequest // Nil if the operations have no order.
 }
 
@@ -184,7 +187,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		refusal = loadErr
 	}
 	attempt.sizeBytes, attempt.group, attempt.knownCutoffMs = operation.GetMaxSizeBytes(), m.openGroup, m.getCutoffMs()
-	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(),
+	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), checkSettleBy(operation, times.finalMs),
 		m.checkAttemptExpiry(operation.ExpiresAtMs, times), m.checkOwnIDTime(operation.ID, times))
 	if err == nil && !operation.Kind.RevokesToken() {
 		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
@@ -198,7 +201,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if isCharged(*operation) {
 		m.chargeAdmission(1, attempt.sizeBytes)
 	}
-	attempt.isVersion4 = m.final.Configuration.IsVersion4()
+	m.setAttemptVersion(attempt, s)
 	added := m.addRecord(attempt)
 	m.appendItem(Item{operation: operation, knownCutoffMs: attempt.knownCutoffMs, isVersion4: attempt.isVersion4, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation.GetAttempt()}, record: added, submitted: operation}
@@ -225,6 +228,14 @@ func (m *Machine) checkAttemptExpiry(expiresAtMs int64, times ledgerTimes) error
 		return fmt.Errorf("%w, by %d ms", ErrExpiryAhead, expiresAtMs-times.maxExpiryMs)
 	}
 	return checkExpiry(expiresAtMs, times.finalMs, times.maxExpiryMs)
+}
+
+// checkSettleBy precedes checkExpiry, because a past settle_by is also the default expiry.
+func checkSettleBy(operation *protocol.Operation, finalMs int64) error {
+	if settleByMs, isPresent := operation.GetSettleByMs(); isPresent && settleByMs < finalMs {
+		return fmt.Errorf("%w: %s is before the ledger time %s", ErrSettleByPassed, formatTime(settleByMs), formatTime(finalMs))
+	}
+	return nil
 }
 
 func checkExpiry(expiresAtMs, minExpiryMs, maxExpiryMs int64) error {

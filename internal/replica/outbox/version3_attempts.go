@@ -10,6 +10,24 @@ import (
 // A file's row that was admitted in protocol version 3 has no fingerprint. Execution recognizes such a transfer by a batch that
 // cites a block of that version, so the router cites no later one while any is pending. See journal/bug-row-pending-at-activation.md.
 
+// MarkAsVersion3 applies SubmitOptions.MayPredateVersion4 to s, before the first PrepareRows. The operations are then admitted as
+// in version 3, even if the activation precedes that.
+func (m *Machine) MarkAsVersion3(s *Submission) {
+	s.mayPredateVersion4 = true
+	if lastSlot := m.config.Store.GetLastVersion3Block().Slot; lastSlot > 0 {
+		s.times.maxExpiryMs = min(s.times.maxExpiryMs, m.config.Network.GetSlotTimeMs(lastSlot)+m.config.Network.Timing.MaxLifetimeMs)
+		s.times.defaultExpiryMs = min(s.times.defaultExpiryMs, s.times.maxExpiryMs)
+	}
+}
+
+// setAttemptVersion sets record.isVersion4 of a new attempt of s.
+func (m *Machine) setAttemptVersion(attempt *record, s *Submission) {
+	attempt.isVersion4 = m.final.Configuration.IsVersion4() && !s.mayPredateVersion4
+	if !attempt.isVersion4 && attempt.operation.Kind == protocol.KindTransfer {
+		m.router.hasVersion3Attempts.Store(true)
+	}
+}
+
 // checkVersion3Attempts clears Router.hasVersion3Attempts once no transfer from before the activation can pay.
 func (m *Machine) checkVersion3Attempts() {
 	if !m.final.Configuration.IsVersion4() || !m.router.hasVersion3Attempts.Load() {

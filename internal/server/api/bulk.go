@@ -61,7 +61,7 @@ func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request 
 		}
 		bulk.addItem(operation, err)
 	})
-	return cmp.Or(err, builder.checkRequest())
+	return cmp.Or(err, builder.requestErr)
 }
 
 // serveBulk responds with all results at once, in the order of the items.
@@ -96,7 +96,7 @@ func (b *bulkRequest) takeOperations() []protocol.Operation {
 func (s *server) submitBulk(request *http.Request, bulk *bulkRequest) []outbox.Result {
 	operations := bulk.takeOperations()
 	options := s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal)
-	options.After = bulk.options.after
+	options.After, options.MayPredateVersion4 = bulk.options.after, bulk.readiness.mayPredateVersion4
 	options.Authorize = bulk.postponeLaterTransfers(operations, options.Authorize)
 	results := s.Submissions.Submit(request.Context(), operations, options)
 	if len(results) < len(bulk.itemErrors) {

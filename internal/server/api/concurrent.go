@@ -52,8 +52,9 @@ func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Req
 		}
 	}
 	operations := bulk.takeOperations()
-	s.Submissions.SubmitConcurrently(request.Context(), operations, s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal),
-		writeUnlessUndecided, flushResults)
+	submitOptions := s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal)
+	submitOptions.MayPredateVersion4 = bulk.readiness.mayPredateVersion4
+	s.Submissions.SubmitConcurrently(request.Context(), operations, submitOptions, writeUnlessUndecided, flushResults)
 	s.repeatAfterCommits(request.Context(), bulk.options, func() bool {
 		for index, result := range undecided {
 			writeUnlessUndecided(index, result)

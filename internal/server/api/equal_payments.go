@@ -46,15 +46,6 @@ func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (proto
 	return b.server.sealMemo(operation, err)
 }
 
-// checkRequest follows the last item. The transfers that were built before the activation of protocol version 4 have no
-// fingerprints, so the outbox must not admit them after it.
-func (b *transferBuilder) checkRequest() error {
-	if b.check != nil && !b.check.IsVersion4() && b.server.Store.GetHead().Configuration.IsVersion4() {
-		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "protocol version 4 was activated during the request; repeat it")
-	}
-	return b.requestErr
-}
-
 func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, options client.DuplicateCheck) (protocol.Operation, error) {
 	payment, err := b.checkTransfer(&operation, options)
 	if payment != nil {

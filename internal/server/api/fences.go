@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -84,6 +85,27 @@ func (s *server) fenceName(ctx context.Context, name string, revocationIDs []pro
 			return err
 		}
 	}
+}
+
+// checkVersion3OperationsEnded fails while an operation or counter leg that a token with name requested in protocol version 3 can pay
+// in version 4. Those carry no credential, so only their expiry or a cutoff ends them.
+func (s *server) checkVersion3OperationsEnded(name string) error {
+	head, activation := s.Store.GetHead(), s.Store.GetLastVersion3Checkpoint()
+	activationMs := s.Network.GetSlotTimeMs(activation.Slot)
+	maxExpiryMs := activationMs + s.Network.Timing.MaxLifetimeMs
+	hasCutoff := head.Governance.GetMemberTimes(s.Self).CutoffAtMs > activationMs
+	if activation.Slot == 0 || hasCutoff || s.Network.GetSlotTimeMs(head.Checkpoint.Slot) > maxExpiryMs {
+		return nil
+	}
+	couldSubmit := func(token *tokenstore.Token) bool {
+		return token.GetName() == name && token.HasScope(client.ScopeSubmit) && token.GetCredential().LedgerSize < activation.LedgerSize
+	}
+	if s.isOnlyNode() && !slices.ContainsFunc(s.Tokens.ListTokens(), couldSubmit) { // Another node can have further tokens with name.
+		return nil
+	}
+	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+		"token %q is revoked, but any payment or counter leg that it requested before protocol version 4 can pay until %s; "+
+			"repeat the request after that time, or revoke the payment key first", name, time.UnixMilli(maxExpiryMs).UTC().Format(time.RFC3339Nano))
 }
 
 // republishFences submits the fences that the ledger lacks: after a stall or a lost outbox, or for a node without a payment key.

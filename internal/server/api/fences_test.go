@@ -113,3 +113,11 @@ func TestSettleByIsRefusedBeforeVersion4(t *testing.T) {
 	transfer.SettleBy = time.Now().Add(time.Minute)
 	assertCode(t, client.CodeUnavailable, getError(node.Client.SubmitTransfer(t.Context(), transfer, client.Options{})))
 }
+
+func TestErrorForAPastSettleByNamesThatField(t *testing.T) {
+	r, transfer := newRemittances(t), newRemittance()
+	transfer.SettleBy = r.GetTime().Add(-time.Minute)
+	state, err := r.debtor.SubmitTransfer(t.Context(), transfer, client.Options{})
+	r.expectProblem(client.CodeInvalidField, "settle_by")(state, err)
+	require.NotContains(t, err.Error(), "expires_at")
+}

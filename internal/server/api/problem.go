@@ -84,6 +84,8 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return newProblem(http.StatusConflict, client.CodeOutdatedSignature, "%v", err)
 	case errors.Is(err, outbox.ErrIDCollision), errors.Is(err, outbox.ErrIDAhead):
 		return withReason("CH16", newFieldProblem(http.StatusUnprocessableEntity, "id", "%v", err))
+	case errors.Is(err, outbox.ErrSettleByPassed):
+		return withReason("DT01", newFieldProblem(http.StatusUnprocessableEntity, settleByField, "%v", err))
 	case errors.Is(err, outbox.ErrInvalidExpiry):
 		return withReason("DT01", newFieldProblem(http.StatusUnprocessableEntity, "expires_at", "%v", err))
 	case errors.Is(err, outbox.ErrInvalidPredecessor):

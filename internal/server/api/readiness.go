@@ -25,10 +25,13 @@ type readiness struct {
 	unreadiness error
 	// refusal is the error of every new operation, or nil while the node accepts them.
 	refusal error
+	// mayPredateVersion4 is that of outbox.SubmitOptions.
+	mayPredateVersion4 bool
 }
 
 func (s *server) getReadiness() (result readiness) {
 	status := s.Node.GetStatus()
+	result.mayPredateVersion4 = !s.Store.GetHead().Configuration.IsVersion4()
 	if s.Submissions.CheckWrites() != nil {
 		result.refusal = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the node cannot store new operations, because a write to its disk has not returned")
 	}
@@ -48,7 +51,7 @@ func (s *server) getReadiness() (result readiness) {
 
 // mergeWith returns the readiness of a request during which the node had both.
 func (r readiness) mergeWith(other readiness) readiness {
-	return readiness{cmp.Or(r.unreadiness, other.unreadiness), cmp.Or(r.refusal, other.refusal)}
+	return readiness{cmp.Or(r.unreadiness, other.unreadiness), cmp.Or(r.refusal, other.refusal), r.mayPredateVersion4 || other.mayPredateVersion4}
 }
 
 // replaceStaleError returns the retryable 503 instead of err if err may result from outdated state.

@@ -117,5 +117,8 @@ func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) 
 	if err := s.publishRevocation(request.Context(), token.Name); err != nil {
 		return err
 	}
+	if err := s.checkVersion3OperationsEnded(token.Name); err != nil {
+		return err
+	}
 	return writeJSON(writer, http.StatusOK, &token)
 }

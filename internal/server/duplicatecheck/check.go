@@ -51,9 +51,6 @@ func NewCheck(index Index, network *protocol.Network, store *statestore.Store) *
 	return &Check{Index: index, network: network, store: store, head: head, gaps: store.GetCoverage().Gaps}
 }
 
-// IsVersion4 reports whether the checkpoint has the protocol version in which operations get fingerprints.
-func (c *Check) IsVersion4() bool { return c.head.Configuration.IsVersion4() }
-
 // isWithin reports whether slot is at most window older than the checkpoint.
 func (c *Check) isWithin(window time.Duration, slot protocol.Slot) bool {
 	return slot+c.network.Timing.CountSlots(window.Milliseconds()) >= c.head.Checkpoint.Slot

@@ -29,7 +29,11 @@ func (s *Service) CheckFairShare() (err error) {
 // admitOperations returns the signal of the fsync after which the unresolved results may be reported.
 func (s *Service) admitOperations(operations []protocol.Operation, options outbox.SubmitOptions, isOrdered bool) ([]outbox.Result, outbox.Signal) {
 	var submission *outbox.Submission
-	s.runStep(func() { submission = s.machine.BeginSubmission(operations, options.Refusal) })
+	s.runStep(func() {
+		if submission = s.machine.BeginSubmission(operations, options.Refusal); options.MayPredateVersion4 {
+			s.machine.MarkAsVersion3(submission)
+		}
+	})
 	if !isOrdered {
 		submission.IgnoreRowOrder()
 	} else if options.After != (protocol.OperationID{}) {

@@ -38,13 +38,18 @@ func (s *Store) MayPredateVersion4(slot protocol.Slot) bool {
 
 // GetLastVersion3Block returns the chain block that activated protocol version 4, or zero if none did.
 func (s *Store) GetLastVersion3Block() protocol.Reference {
+	checkpoint := s.GetLastVersion3Checkpoint()
+	return protocol.Reference{Slot: checkpoint.Slot, Block: checkpoint.Block}
+}
+
+// GetLastVersion3Checkpoint returns the checkpoint of GetLastVersion3Block, or zero.
+func (s *Store) GetLastVersion3Checkpoint() protocol.Checkpoint {
 	transitions := s.GetTransitions()
 	index := sort.Search(len(transitions), func(index int) bool { return transitions[index].Configuration.IsVersion4() })
 	if index == len(transitions) || s.config.Network.Configuration.IsVersion4() {
-		return protocol.Reference{}
+		return protocol.Checkpoint{}
 	}
-	checkpoint := &transitions[index].Certificate.Checkpoint
-	return protocol.Reference{Slot: checkpoint.Slot, Block: checkpoint.Block}
+	return transitions[index].Certificate.Checkpoint
 }
 
 // IterateCandidates is that of memberhistory.History, for the member's own entries up to head. It ignores gaps.

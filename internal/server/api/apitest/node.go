@@ -49,6 +49,7 @@ type Node struct {
 	store       *statestore.Store
 	submissions *outboxservice.Service
 	status      atomic.Pointer[api.NodeStatus]
+	statusHook  atomic.Pointer[func()]
 	unreachable atomic.Pointer[[]protocol.MemberIndex]
 	chain       atomic.Pointer[[]*ledger.Diff]
 	clockOffset atomic.Int64 // A time.Duration.
@@ -146,7 +147,15 @@ func (n *Node) SetState(state client.NodeState) {
 func (n *Node) SetStatus(status api.NodeStatus) { n.status.Store(&status) }
 
 // GetStatus implements api.NodeView.
-func (n *Node) GetStatus() api.NodeStatus { return *n.status.Load() }
+func (n *Node) GetStatus() api.NodeStatus {
+	if hook := n.statusHook.Swap(nil); hook != nil {
+		(*hook)()
+	}
+	return *n.status.Load()
+}
+
+// SetStatusHook makes the next GetStatus call hook, so that a test can change the ledger during a request.
+func (n *Node) SetStatusHook(hook func()) { n.statusHook.Store(&hook) }
 
 // GetPeers implements api.NodeView.
 func (n *Node) GetPeers() []api.PeerStatus {

@@ -126,7 +126,8 @@ func (e *environment) submitOperation(command *cobra.Command, flags *submissionF
 
 // describeRefusal names the limit of a refusal that depends on the token, the node or the time: the command may be a repeat.
 func (f *submissionFlags) describeRefusal(problem *client.Problem) error {
-	if f.id == "" || (problem.Status != http.StatusUnauthorized && problem.Status != http.StatusForbidden && problem.Field != "expires_at") {
+	dependsOnTime := problem.Field == "expires_at" || problem.Field == "settle_by"
+	if f.id == "" || (problem.Status != http.StatusUnauthorized && problem.Status != http.StatusForbidden && !dependsOnTime) {
 		return problem
 	}
 	return fmt.Errorf("%w; an earlier command with --id %s may still execute, so keep that ID", problem, f.id)
