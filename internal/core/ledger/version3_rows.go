@@ -12,7 +12,7 @@ import (
 // The first byte of a digest of public fields. Both differ from those of protocol.GetReturnDigest and outdatedKeyDigest.
 const (
 	checkedRowPrefix       = 0xff // A transfer with a fingerprint.
-	version3TransferPrefix = 0xfd // A transfer without one, whose batch cites a block of version 3.
+	version3TransferPrefix = 0xfd // A transfer without one, whose expiry a batch of version 3 can have.
 )
 
 // findActivationSlot returns the last slot of protocol version 3, or 0 unless the ledger has changed from that version to version 4.
@@ -48,16 +48,18 @@ func (e *execution) recordPublicFields(prefix byte, transfer *protocol.Operation
 // applyUncheckedTransfer is applyPostings for a transfer without a fingerprint, unless the transfer was signed before the
 // activation and a row that may equal it has been paid since.
 func (e *execution) applyUncheckedTransfer(transfer *protocol.Operation) protocol.Outcome {
-	if e.activationSlot == 0 || e.referenceTimeMs > e.network.GetSlotTimeMs(e.activationSlot) {
+	activationMs := e.network.GetSlotTimeMs(e.activationSlot)
+	if e.activationSlot == 0 || transfer.ExpiresAtMs > activationMs+e.network.Timing.MaxLifetimeMs {
 		return e.applyPostings(transfer)
 	}
 	// Only the limit on the count can evict a fingerprint while such a transfer is unexpired.
 	records, rowKey := e.layer.Records, encodePublicFieldsKey(checkedRowPrefix, transfer)
-	if records.getFingerprintWrites(rowKey).lastSlot > 0 || records.GetNumber(tableFingerprintTotals, evictedSlotKey) > 0 {
+	if e.referenceTimeMs <= activationMs &&
+		(records.getFingerprintWrites(rowKey).lastSlot > 0 || records.GetNumber(tableFingerprintTotals, evictedSlotKey) > 0) {
 		return protocol.OutcomeOutdatedFingerprint
 	}
 	outcome := e.applyPostings(transfer)
-	if !outcome.IsRejection() {
+	if !outcome.IsRejection() { // The state must not depend on referenceTimeMs, which the log and hence the audit lack.
 		e.recordPublicFields(version3TransferPrefix, transfer)
 	}
 	return outcome

@@ -47,6 +47,7 @@ func TestRowBuiltInVersion3AndAdmittedInVersion4DoesNotPayAfterItsVariant(t *tes
 	require.Equal(t, "final ", finalizeTransfer(t, ledger, node, unrelated.ID))
 	must(node.Client.SubmitTransfer(t.Context(), later, client.Options{}))
 	require.Equal(t, "final ", finalizeTransfer(t, ledger, node, later.ID))
+	remittances{t: t, other: node.Client}.assertAuditPasses()
 }
 
 func TestVariantDoesNotPayAfterAVersion3RowThatFollowedItsCheck(t *testing.T) {
@@ -78,6 +79,7 @@ func TestVariantDoesNotPayAfterAVersion3RowThatFollowedItsCheck(t *testing.T) {
 		unequal.Memo = "another invoice"
 		must(node.Client.SubmitTransfer(t.Context(), unequal, client.Options{}))
 		require.Equal(t, "final ", finalizeTransfer(t, ledger, node, unequal.ID))
+	remittances{t: t, other: node.Client}.assertAuditPasses()
 	}
 }
 

@@ -134,12 +134,13 @@ func (r *replayer) buildBatches(entries []ledger.Entry) (batches []*protocol.Bat
 	return batches
 }
 
-// selectReference returns the previous chain block. A rejected governance action and a protocol.OutcomeCutOff get the
-// earliest block that their expiry allows, because an outdated reference may be the reason for the rejection.
+// selectReference returns the previous chain block. A rejected governance action, a protocol.OutcomeCutOff and a
+// protocol.OutcomeOutdatedFingerprint get the earliest block that their expiry allows, because the reference may be the cause.
 func (r *replayer) selectReference(entry ledger.Entry) protocol.Reference {
 	reference := protocol.Reference{Slot: r.head.Checkpoint.Slot, Block: r.head.Checkpoint.Block}
 	isRejectedAction := entry.Operation.Kind == protocol.KindGovernance && entry.Outcome.IsRejection()
-	if timing := r.network.Timing; isRejectedAction || entry.Outcome == protocol.OutcomeCutOff {
+	if isRejectedAction || entry.Outcome == protocol.OutcomeCutOff || entry.Outcome == protocol.OutcomeOutdatedFingerprint {
+		timing := r.network.Timing
 		earliestSlot := r.network.GetSlotAt(time.UnixMilli(entry.Operation.ExpiresAtMs - timing.MaxLifetimeMs + timing.SlotMs - 1))
 		reference.Slot = min(reference.Slot, earliestSlot)
 	}
