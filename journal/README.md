@@ -117,6 +117,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Secondary nodes and failover within a member](secondary-nodes.md)
 - [IDs for payments that state none](payment-file-ids.md)
 - [Manifests and the barrier](manifests.md)
+- [The model-based test of payments](payment-model.md)
 - [Files and commands of earlier releases](released-files.md)
 - [A whole pacs.008 in a memo](pacs008-memo.md)
 - [ISO 20022 over HTTP, party data and searches](iso20022.md)
