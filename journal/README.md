@@ -52,7 +52,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Expiry markers](expiry-markers.md)
 - [Expiry as an outcome](expiry-as-outcome.md)
 - [Dated IDs](dated-ids.md)
-- [Order of a request's rows](row-order.md)
+- [Order of a request's rows](row-order.md), superseded by [sequences](sequences.md)
+- [Entry counts](entry-counts.md)
 - [Admission control and the outbox](admission-control.md)
 - [Admission by queue delay](queue-delay-admission.md)
 - [Admission by a window on unfinalized work](admission-window.md)

@@ -50,3 +50,5 @@ Ten of seeds 1,500 to 4,999 then failed. The causes are inferred from their logs
 | 3354 | The same. | A row with `--allow-equal-payments` records no public fields. |
 | 1846, 4746 | A row pays that differs from the last manifest. | An ID whose cancellation is in transit does not count as open. |
 | 2589, 2613, 3756, 4325, 4968 | A file reports a rejection after its retry is final. | A lagging node that still sees version 3 or a suspension skips the barrier. |
+
+The first two are fixed: both kinds of row now record their public fields, and the three seeds pass. The other two are known issues.
