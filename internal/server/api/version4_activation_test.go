@@ -79,7 +79,7 @@ func TestVariantDoesNotPayAfterAVersion3RowThatFollowedItsCheck(t *testing.T) {
 		unequal.Memo = "another invoice"
 		must(node.Client.SubmitTransfer(t.Context(), unequal, client.Options{}))
 		require.Equal(t, "final ", finalizeTransfer(t, ledger, node, unequal.ID))
-	remittances{t: t, other: node.Client}.assertAuditPasses()
+		remittances{t: t, other: node.Client}.assertAuditPasses()
 	}
 }
 
