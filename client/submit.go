@@ -36,7 +36,7 @@ type Options struct {
 	// OmitMemos leaves memos out of the response.
 	OmitMemos bool
 	// After, unless zero, is the ID of an earlier operation of the member. The items of a bulk request then execute after it.
-	// They get CodeUnknownPrecedingID if it is neither pending nor final at the node, as after a failover.
+	// They get CodeUnknownPrecedingID if it is cancelled, expired, or unknown at the node, as after a failover.
 	After uuid.UUID
 	// Position selects the entry of a receipt if its ID was retried before protocol version 4. The default is its outcome.
 	Position *uint64

@@ -130,6 +130,7 @@ type Machine struct {
 	announced        announcements
 	expiryPacer      expiryPacer
 	orderedRequests  []*orderedRequest
+	admissionCount   uint64                  // The number of calls of addRecord.
 	sequences        []*sequence             // Those with a pending row.
 	sequenceCount    uint64                  // The number of sequence IDs since the start.
 	listedIn         *protocol.Configuration // The last one in which checkNodeIsListed found the node.

@@ -28,6 +28,10 @@ type record struct {
 	holder *orderedRequest
 	// isOrdered is set once the operation has left as a row of an orderedRequest.
 	isOrdered bool
+	// isTrailingRepeat is set once a request has repeated the operation after its last new row. It can execute before that row.
+	isTrailingRepeat bool
+	// admissionIndex is Machine.admissionCount at the admission of the first attempt.
+	admissionIndex uint64
 	// sequence is that in which the operation left, or nil.
 	sequence *sequence
 
@@ -64,7 +68,8 @@ func (r *record) getCheckTimeMs() int64 {
 // addRecord starts the attempt added, or replaces the pending one if isLaterAttempt.
 func (m *Machine) addRecord(added *record) *record {
 	key := added.operation.GetKey()
-	added.firstSegment = m.lastSegment
+	added.firstSegment, added.admissionIndex = m.lastSegment, m.admissionCount
+	m.admissionCount++
 	if existing := m.records[key]; existing != nil {
 		if !isLaterAttempt(added.operation, existing.operation) && !m.replacesBatch(added.batch, added.operation, existing) {
 			return existing

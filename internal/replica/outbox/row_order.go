@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// ErrUnknownPrecedingID refuses the rows of a request whose SubmitOptions.After is neither pending nor final at this node.
-var ErrUnknownPrecedingID = errors.New("the operation that the request must follow is neither pending nor final at this node")
+// ErrUnknownPrecedingID refuses the rows of a request whose SubmitOptions.After is unknown at this node, cancelled or expired.
+// The rows before that ID can then be pending at another node.
+var ErrUnknownPrecedingID = errors.New("the operation that the request must follow is unknown at this node, cancelled or expired; " +
+	"wait for the outcomes of the earlier requests, and then omit after")
 
 // orderedRequest holds the rows of a request until they can leave in a way that preserves their order. Nothing about
 // it is logged: after a restart, the whole log is one request. See journal/sequences.md.
@@ -20,6 +23,13 @@ type orderedRequest struct {
 	rows     []*record
 	group    *writeGroup // No row may leave before it is durable. Nil after a restart.
 	sequence *sequence   // That of the last row that has left rows, or nil.
+	// followed is the record of SubmitOptions.After, or nil. It is the first element of rows.
+	followed *record
+	// earlierCount is Machine.admissionCount at FollowOperation.
+	earlierCount uint64
+	// awaitsEarlierRows holds the request until no ordered row with an admissionIndex below earlierCount is sendable. It is set
+	// if the request cannot join the sequence of followed, whose outcome can precede those of the rows before it.
+	awaitsEarlierRows bool
 }
 
 // selectHolder returns the record.holder of an attempt of operation in r, which may be nil. A token's revocation has no order:
@@ -61,44 +71,72 @@ func iterateOperations(records []*record) iter.Seq[*protocol.Operation] {
 	}
 }
 
-// FollowOperation makes the rows of s execute after the member's operation with id. It must precede AdmitRows.
+// FollowOperation makes the rows of s execute after the member's operation with id, and after the rows that precede it.
+// It must precede AdmitRows.
 func (m *Machine) FollowOperation(s *Submission, id protocol.OperationID) {
 	key := protocol.OperationKey{Member: m.config.Self, ID: id}
-	if pending := m.records[key]; pending != nil {
-		s.request = &orderedRequest{rows: []*record{pending}}
+	s.request = &orderedRequest{followed: m.records[key], earlierCount: m.admissionCount, awaitsEarlierRows: true}
+	var followed *protocol.Operation
+	if pending := s.request.followed; pending != nil {
+		followed, s.request.rows, s.request.awaitsEarlierRows = pending.operation, []*record{pending}, pending.isTrailingRepeat
+	} else if entries, err := m.readEntries(key); err != nil {
 		return
+	} else if entries.Entry.Outcome != protocol.OutcomeExpiredEntry {
+		followed = entries.Entry.Operation
 	}
-	if entries, err := m.readEntries(key); err == nil && s.refusal == nil && entries.Entry.Operation == nil && entries.Marker.Operation == nil {
+	if s.refusal == nil && (followed == nil || followed.Kind == protocol.KindCancellation) {
 		s.refusal = fmt.Errorf("after %s: %w", id, ErrUnknownPrecedingID)
 	}
 }
 
 // startRequest releases the first rows of request if they are durable. Otherwise CompleteWrite does.
 func (m *Machine) startRequest(request *orderedRequest) {
-	request.trimRows()
-	if m.releaseRequest(request); len(request.rows) > 0 {
+	statedRows := request.rows
+	if request.trimRows(); len(request.rows) > 0 {
+		for _, row := range statedRows[len(request.rows):] {
+			row.isTrailingRepeat = true
+		}
+	}
+	if m.releaseRequest(request, m.findMinOrderedIndex); len(request.rows) > 0 {
 		m.orderedRequests = append(m.orderedRequests, request)
 	}
 }
 
 // releaseRows gives the router the held rows that may leave now.
 func (m *Machine) releaseRows() {
+	getMinOrderedIndex := sync.OnceValue(m.findMinOrderedIndex)
 	m.orderedRequests = slices.DeleteFunc(m.orderedRequests, func(request *orderedRequest) bool {
-		m.releaseRequest(request)
+		m.releaseRequest(request, getMinOrderedIndex)
 		return len(request.rows) == 0
 	})
 }
 
+// findMinOrderedIndex returns the lowest admissionIndex of a sendable row of an ordered request, or m.admissionCount.
+func (m *Machine) findMinOrderedIndex() uint64 {
+	minIndex := m.admissionCount
+	for _, row := range m.records {
+		if row.admissionIndex < minIndex && (row.holder != nil || row.isOrdered) && m.isSendable(row) {
+			minIndex = row.admissionIndex
+		}
+	}
+	return minIndex
+}
+
 // releaseRequest stops at a pending row that the later rows cannot follow through a sequence. That row was admitted
 // before them, so no two requests wait for each other.
-func (m *Machine) releaseRequest(request *orderedRequest) {
+func (m *Machine) releaseRequest(request *orderedRequest, getMinOrderedIndex func() uint64) {
 	for len(request.rows) > 0 && request.group.isDurable() {
 		switch first := request.rows[0]; {
+		case request.awaitsEarlierRows:
+			if getMinOrderedIndex() < request.earlierCount {
+				return
+			}
+			request.awaitsEarlierRows = false
 		case !m.isSendable(first):
 			if first.holder == request {
 				m.clearHolder(first)
 			}
-			request.rows = request.rows[1:]
+			request.rows, request.awaitsEarlierRows = request.rows[1:], first == request.followed
 		case request.canSend(first):
 			m.releaseBatch(request)
 		case first.sequence != nil && (first.sequence == request.sequence || request.sequence.isFinished()):

@@ -125,6 +125,66 @@ func TestRequestCannotFollowAnUnknownID(t *testing.T) {
 	})
 }
 
+func TestRequestFollowsEarlierRowsWhoseLastRowEndsFirst(t *testing.T) {
+	// Each case submits earlier, and then later with After set to the ID of last, which gets its entry before the other rows.
+	for name, submitRequests := range map[string]func(c *cluster, own *fixture, last protocol.Operation, submitEarlier, submitLater func()){
+		"cancelled": func(c *cluster, _ *fixture, last protocol.Operation, submitEarlier, submitLater func()) {
+			submitEarlier()
+			submitLater()
+			c.commitBlock([]*protocol.Batch{c.chain.SignBatch(*protocol.NewCancellation(last.GetKey(), 0))})
+		},
+		"repeat of a final transfer": func(c *cluster, _ *fixture, last protocol.Operation, submitEarlier, submitLater func()) {
+			c.commitBlock([]*protocol.Batch{c.chain.SignBatch(last)})
+			submitEarlier()
+			submitLater()
+		},
+		"repeat of a pending transfer": func(_ *cluster, own *fixture, last protocol.Operation, submitEarlier, submitLater func()) {
+			own.submitOperations(last)
+			submitEarlier()
+			submitLater()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+				rows := own.newOrderedRows(3)
+				submitRequests(c, own, rows[1], func() { own.submitInRequests(rows[:2], 2) }, func() {
+					requireResults(t, own.Submit(t.Context(), rows[2:], outbox.SubmitOptions{After: rows[1].ID}), outbox.StatusPending)
+				})
+				var delayed []*protocol.Batch
+				for range 3 {
+					batches := c.takeBatches()
+					delayed = append(delayed, batches...)
+					c.commitBlock(slices.DeleteFunc(batches, func(batch *protocol.Batch) bool { return batch.Operations[0].ID == rows[0].ID }))
+				}
+				c.commitBlock(delayed)
+				c.commitAllBatches(3)
+				require.Len(t, c.ledger.entries, len(rows))
+				require.Less(t, c.ledger.entries[rows[0].GetKey()].Position, c.ledger.entries[rows[2].GetKey()].Position)
+				own.requireEmpty()
+			})
+		})
+	}
+}
+
+// The rows before such an ID can be pending at another node.
+func TestRequestCannotFollowACancelledOrExpiredID(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		rows := own.newOrderedRows(3)
+		requireRefusal := func(followed protocol.Operation) {
+			t.Helper()
+			requireResults(t, own.Submit(t.Context(), rows[2:], outbox.SubmitOptions{After: followed.ID}), outbox.ErrUnknownPrecedingID)
+		}
+		own.submitOperations(*protocol.NewCancellation(rows[0].GetKey(), 0))
+		requireRefusal(rows[0])
+		c.commitAllBatches(2)
+		requireRefusal(rows[0])
+		rows[1].ExpiresAtMs = c.getLedgerTimeMs()
+		c.commitBlock([]*protocol.Batch{c.chain.SignBatch(rows[1])})
+		require.Equal(t, protocol.OutcomeExpiredEntry, c.ledger.entries[rows[1].GetKey()].Outcome)
+		requireRefusal(rows[1])
+	})
+}
+
 func TestRowsThatAnotherNodeHasEndedCauseNoResendOfBufferedBatches(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
 		rows := own.newOrderedRows(40)
