@@ -43,6 +43,8 @@ func (t *ledgerSizeTracker) recordResponse(response any) {
 	switch typed := response.(type) {
 	case *Operation:
 		t.recordOperation(typed)
+	case *Checkpoint:
+		t.raiseSize(typed.LedgerSize)
 	case *Results:
 		for _, result := range typed.Results {
 			t.recordOperation(result.Operation)

@@ -67,3 +67,19 @@ func TestFailoverNodeProvesARetryID(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestReadAfterABarrierIsRefusedByANodeThatLacksItsCheckpoint(t *testing.T) {
+	ahead, behind := apitest.NewLedger(t, 1), apitest.NewLedger(t, 1)
+	ahead.StartFinalizing()
+	endpoint := startServer(t, ahead.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/barriers" {
+			ahead.Nodes[0].Handler.ServeHTTP(writer, request)
+		} else {
+			behind.Nodes[0].Handler.ServeHTTP(writer, request)
+		}
+	})
+	node := must(client.New(client.Config{Node: endpoint, MaxAttemptCount: 1}))
+	must(node.PassBarrier(t.Context()))
+	_, err := node.GetAccount(t.Context(), "member-000", "usd")
+	require.True(t, client.HasCode(err, client.CodeSyncing), err)
+}

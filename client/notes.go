@@ -18,7 +18,7 @@ func (c *Client) SubmitNote(ctx context.Context, note NoteRequest, options Optio
 }
 
 // PassBarrier returns once the member's node has every entry that was final at any node before the call.
-// The result is the note that the node finalized for that.
-func (c *Client) PassBarrier(ctx context.Context) (Operation, error) {
-	return fetchJSON[Operation](ctx, c, request{path: "/v1/barriers", body: []byte("{}"), waitTimeout: waitTimeout})
+// The result is a checkpoint that has those entries.
+func (c *Client) PassBarrier(ctx context.Context) (Checkpoint, error) {
+	return fetchJSON[Checkpoint](ctx, c, request{path: "/v1/barriers", body: []byte("{}"), waitTimeout: waitTimeout})
 }

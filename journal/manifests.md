@@ -25,6 +25,19 @@ references, retries, timeouts and cancellations. 451 rows were paid, none twice.
 An independent tester (a model) added kills, pauses, stalls, wiped and old disks, key rotations, approvals and reservations: 7,173 runs of 1,433 files, in which it found
 one [misleading refusal](bug-refusal-calls-unpaid-row-paid.md). Ten files of 9,001 rows kept their order, nine of them across a change of node, and none of 311 transfers was returned twice by concurrent variants of a pacs.004.
 
+## Cancellations in transit
+
+A node shows a pending or tentative cancellation instead of the row that it cancels. The plan took it for an attempt, so the ID was not open, and it had no content to
+compare. The run then "repeated" it with its own row. If the cancellation was lost, that row paid without a manifest (model seeds 1846 and 4746). A scenario
+showed worse: an extended file wrote a new manifest, and a moved row paid under both ordinals.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Count such an ID as open | The first guess, and incomplete. The run would still send its row under a retry ID that no manifest permits. |
+| Treat the ID as unused | Safe for manifests, but a defective message would be reported as wholly rejected while its row can still pay. |
+| Wait while planning | A dry run would block, and a stall would leave no report. |
+| Wait before sending, and plan again | Chosen. It reuses the loop for a lost manifest, and covers the cancelled retry IDs of earlier releases. |
+
 ## Reports
 
 A rejection is permanent, but a row's report follows its retries, so a lagging node could report a paid row as rejected.
@@ -38,6 +51,21 @@ A rejection is permanent, but a row's report follows its retries, so a lagging n
 A retry is acknowledged only by its final entry, so the barrier finds every acknowledged one. A reserved row takes the barrier too, because the timeout
 can leave no time for one after its release. No barrier shows another node's pending payment. A recall at a member with several nodes must therefore name
 its original's ID or message. A single node searches its own outbox, so its recalls need neither.
+
+### A barrier without a note
+
+The command skipped the barrier if the node's checkpoint permitted no note: on version 3 and in a suspension. But that checkpoint is what the barrier must verify.
+Six model seeds reported a rejection at a node that had missed the activation or the reinstatement, and the retry after it.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Report such rows as unknown | A suspended member, and every member on version 3, would never get a rejection. |
+| The command waits until the ledger time has advanced by 12 s, the greatest age of a current checkpoint | Right, but slow. It remains only for a node of 0.3.0, which has no barriers. |
+| The node waits for a checkpoint later than the request, and then finalizes a note if it can | Chosen. Token creation already uses that wait. |
+
+Without a note, the barrier relies on the [node's clock](node-clock.md): one that is behind can miss a retry that is younger than its error. The response is now a checkpoint.
+A result of version 3 has no `retry_id`, so such a plan reads its whole history again. The new scenarios also showed that a run did not wait for the decision on a
+reserved retry that it had found after the barrier.
 
 ## Cost
 

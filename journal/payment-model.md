@@ -14,7 +14,7 @@ The model reads only entries and responses. Goroutines make a seed not quite det
 
 ## Mutations
 
-`TestMutationsAreDetected` compiles 28 mutations into one binary, and requires a violation of the named rule from each. It takes 35 s.
+`TestMutationsAreDetected` compiles 29 mutations into one binary, and requires a violation of the named rule from each. It takes 35 s.
 
 | Rule | Removed check (failing seeds of 30) |
 |---|---|
@@ -51,4 +51,5 @@ Ten of seeds 1,500 to 4,999 then failed. The causes are inferred from their logs
 | 1846, 4746 | A row pays that differs from the last manifest. | An ID whose cancellation is in transit does not count as open. |
 | 2589, 2613, 3756, 4325, 4968 | A file reports a rejection after its retry is final. | A lagging node that still sees version 3 or a suspension skips the barrier. |
 
-The first two are fixed: both kinds of row now record their public fields, and the three seeds pass. The other two are known issues.
+The first two are fixed: both kinds of row now record their public fields, and the three seeds pass. So are the [third](manifests.md#cancellations-in-transit) and the
+[fourth](manifests.md#a-barrier-without-a-note), which also caused seed 10052. Those eight seeds each failed within four runs before, and passed five of five after.

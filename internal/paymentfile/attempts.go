@@ -47,7 +47,7 @@ func (a *attempts) addAttempts(operations []*client.Operation) {
 	for _, operation := range operations {
 		if a.all = append(a.all, operation); a.last == nil || isUnpaid(a.last) {
 			a.last = operation
-		} else if !isUnpaid(operation) {
+		} else if !isUnpaid(operation) && hasContent(operation) {
 			a.duplicateID = operation.ID
 		}
 	}

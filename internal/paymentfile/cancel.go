@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ func CancelPayments(ctx context.Context, node Node, data []byte, options Options
 	} else if network.ProtocolVersion < protocol.Version4 {
 		return nil, fmt.Errorf("a cancellation %w", ErrNeedsVersion4)
 	}
-	if err := passBarrier(ctx, node, &network); err != nil {
+	if err := passBarrier(ctx, node); err != nil {
 		return nil, err
 	}
 	reader := attemptReader{node, &network}
@@ -82,4 +83,34 @@ func cancelIDs(ctx context.Context, node Node, ids []string) ([]client.Result, e
 		}
 	}
 	return results, nil
+}
+
+// waitForCancellations returns errConcurrentRun once the cancellations that p has seen in transit have entries, or nil if
+// there are none. Until then, such an ID can still pay a row that the cancellation hides, or the row that p would send.
+func (p *Plan) waitForCancellations(ctx context.Context) error {
+	rows := p.history.payments
+	if reference := p.history.reference; reference != nil {
+		rows = slices.Concat(rows, reference.rows[len(p.file.derivedIndexes):])
+	}
+	var ids []string
+	for index := range rows {
+		for _, attempt := range rows[index].all {
+			if isInTransit(attempt.Status) && !hasContent(attempt) {
+				ids = append(ids, attempt.ID)
+			}
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	err := runConcurrently(ctx, lookupConcurrency, len(ids), func(ctx context.Context, index int) error {
+		outcome, err := p.node.GetTransfer(ctx, p.file.network.Member, ids[index], client.Options{Wait: true, SkipDecisions: true, OmitMemos: true})
+		if isInTransit(outcome.Status) {
+			return fmt.Errorf("the cancellation of %s is still %s", outcome.ID, outcome.Status)
+		} else if client.IsAbsent(err) { // The node has lost the cancellation, so the next plan finds an unused ID.
+			return nil
+		}
+		return err
+	})
+	return cmp.Or(err, errConcurrentRun)
 }

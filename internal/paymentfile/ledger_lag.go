@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
@@ -35,12 +36,11 @@ func (f *File) waitForStartTimes(ctx context.Context, node Node) error {
 			startTime = instant
 		}
 	}
-	return f.waitForLedgerTime(ctx, node, startTime)
+	return waitForLedgerTime(ctx, node, reference, startTime)
 }
 
-// waitForLedgerTime advances the file's reference checkpoint to minTime, or returns ErrNotCurrent.
-func (f *File) waitForLedgerTime(ctx context.Context, node Node, minTime time.Time) error {
-	reference := &f.network.Reference
+// waitForLedgerTime advances reference to minTime, or returns ErrNotCurrent.
+func waitForLedgerTime(ctx context.Context, node Node, reference *client.Checkpoint, minTime time.Time) error {
 	for deadline := time.Now().Add(2 * protocol.MaxFinalityLag); reference.Time.Before(minTime); {
 		if !reference.IsCurrent || time.Now().After(deadline) {
 			return ErrNotCurrent

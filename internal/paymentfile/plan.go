@@ -58,7 +58,7 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, tru
 	repeatSearch := func() (*Plan, error) {
 		if network.ProtocolVersion < protocol.Version4 {
 			return nil, fmt.Errorf("nothing was sent: a return or recall without the ID of a final transfer %w", ErrNeedsVersion4)
-		} else if err := passBarrier(ctx, node, &network); err != nil {
+		} else if err := passBarrier(ctx, node); err != nil {
 			return nil, fmt.Errorf("nothing was sent, because the search for an original failed: %w", err)
 		}
 		return buildPlan(ctx, node, data, options, true)

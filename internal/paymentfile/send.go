@@ -64,7 +64,7 @@ type ReplanError struct{ error }
 func (e ReplanError) Unwrap() error { return e.error }
 
 // Send submits, in file order, the payments that have no terminal status, and with shouldWait waits for one. It always
-// waits for the manifest, for a retry, and for a request that the next one cannot follow. It calls addProgress, possibly
+// waits for cancellations, the manifest, a retry, and a request that the next one cannot follow. It calls addProgress, possibly
 // concurrently, with each count of payments that it finishes. Results is valid after any error but a ReplanError.
 func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count int)) (err error) {
 	if err = p.bindRows(ctx); err == nil {
@@ -85,18 +85,24 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	if err = cmp.Or(err, p.confirmFailures(ctx, shouldWait && err == nil)); err != nil || !shouldWait {
 		return err
 	}
-	// The decisions come last, so that a slow creditor delays no other.
+	// The decisions come last, so that a slow creditor delays no other. A reserved retry of another run is in no chunk yet.
+	if p.chunks, err = p.splitIntoChunks(); err != nil {
+		return err
+	}
 	return p.repeatReserved(ctx, client.Options{Wait: true})
 }
 
-// bindRows finalizes the manifest. It replaces p by a new plan whenever a concurrent run comes first.
+// bindRows finalizes the manifest. It replaces p by a new plan whenever a concurrent run or a cancellation comes first.
 func (p *Plan) bindRows(ctx context.Context) error {
 	for planCount := 1; ; planCount++ {
-		err := p.submitManifest(ctx)
+		awaited, err := "a cancellation of its rows", p.waitForCancellations(ctx)
+		if err == nil {
+			awaited, err = "its manifest", p.submitManifest(ctx)
+		}
 		if err == nil {
 			return nil
 		} else if !errors.Is(err, errConcurrentRun) || planCount == maxPlanCount {
-			return fmt.Errorf("this run sent no payment, because its manifest is not final: %w", err)
+			return fmt.Errorf("this run sent no payment, because %s is not final: %w", awaited, err)
 		}
 		rebuilt, err := NewPlan(ctx, p.node, p.data, p.file.options)
 		if err != nil {

@@ -242,6 +242,18 @@ func (c *cluster) commitBatches(batches ...*protocol.Batch) *ledger.Diff {
 	return diff
 }
 
+// deliverFork gives the current nodes a tentative block with batches that never becomes final.
+func (c *cluster) deliverFork(batches []*protocol.Batch) {
+	head := c.getHead()
+	block := c.chain.BuildBlock(head.Checkpoint.Block, c.chain.Network.GetSlotAt(c.getTime()), batches...)
+	diff := must(c.chain.Executor.Execute(head.Checkpoint.Block, []*protocol.Block{block}))
+	for _, n := range c.nodes {
+		if n.store.GetHead().Height == head.Height {
+			n.deliverTentativeBlock(diff)
+		}
+	}
+}
+
 func readSnapshot(capture *statestore.Capture, transitions []statestore.Transition) *statestore.Snapshot {
 	defer capture.Release()
 	var frames [][]byte

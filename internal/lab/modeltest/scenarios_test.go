@@ -188,6 +188,28 @@ var scenarios = map[string]struct {
 		d.runFile(secondary, fileRun{rows: []uint64{12}, reference: "a"})
 		d.requirePaidRowCount(2)
 	}},
+	"report at a node that lacks the activation": {protocol.Version3, func(d *driver, primary, secondary *node) {
+		d.runFile(primary, fileRun{rows: []uint64{12}})
+		secondary.isLagging = true
+		d.activateVersion4()
+		d.reportRetryAtLaggingNode(primary, secondary)
+	}},
+	"report at a node that lacks the reinstatement": {protocol.Version4, func(d *driver, primary, secondary *node) {
+		d.runFile(primary, fileRun{rows: []uint64{12}})
+		d.suspendDebtor()
+		answerCount := d.model.eventCounts["answer rejected"]
+		d.runFile(secondary, fileRun{rows: []uint64{12}})
+		require.Greater(d.t, d.model.eventCounts["answer rejected"], answerCount, "a suspended member gets its report")
+		secondary.isLagging = true
+		d.reinstateDebtor()
+		d.reportRetryAtLaggingNode(primary, secondary)
+	}},
+	"changed file during its cancellation": {protocol.Version4, func(d *driver, primary, secondary *node) {
+		d.changeFileDuringCancellation(primary, secondary, 15, 17)
+	}},
+	"changed and extended file during its cancellation": {protocol.Version4, func(d *driver, primary, secondary *node) {
+		d.changeFileDuringCancellation(primary, secondary, 15, 17, 11)
+	}},
 	"reordered file while its rows are in transit": {protocol.Version4, func(d *driver, primary, secondary *node) {
 		d.startFileRun(primary, fileRun{rows: []uint64{11, 13}, reference: "a"})
 		d.commitBlocks(1)
@@ -356,6 +378,33 @@ func (d *driver) stallFinality(intervals ...time.Duration) {
 		d.advanceTime(interval)
 	}
 	d.isStalled = false
+}
+
+// changeFileDuringCancellation runs changedRows at a node that sees the cancellations of the earlier rows only in a fork.
+func (d *driver) changeFileDuringCancellation(primary, secondary *node, changedRows ...uint64) {
+	d.startFileRun(primary, fileRun{rows: []uint64{11, 13}, reference: "a"})
+	d.commitBlocks(1)
+	delayed := d.takeBatchesAndLoseDisk(primary)
+	d.startFileRun(secondary, fileRun{rows: []uint64{11, 13}, reference: "a", isCancellation: true})
+	d.commitBlocks(1) // The barrier.
+	cancellations := d.delayBatches()
+	d.deliverFork(cancellations)
+	finished := d.startFileRun(d.nodes[2], fileRun{rows: changedRows, reference: "a"})
+	secondary.restartFrom(newDisk(), false)
+	d.commitBlocks(1)
+	d.commitBatches(delayed...)
+	d.commitUntil(finished)
+	d.requirePaidRowCount(2)
+}
+
+// reportRetryAtLaggingNode retries the row with content 12 at current, and then starts a run of its file at lagging.
+func (d *driver) reportRetryAtLaggingNode(current, lagging *node) {
+	d.startFileRun(current, fileRun{rows: []uint64{12}, isRetry: true})
+	d.commitBlocks(2)
+	finished := d.startFileRun(lagging, fileRun{rows: []uint64{12}})
+	lagging.isLagging = false
+	d.commitUntil(finished)
+	require.NotNil(d.t, d.model.ids[protocol.DeriveRetryID(getStatedID(12))].answer)
 }
 
 func (d *driver) runFile(n *node, run fileRun) { d.commitUntil(d.startFileRun(n, run)) }

@@ -155,18 +155,10 @@ func (s *schedule) commitRandomBlock() {
 	s.commitBatches(batches...)
 }
 
-// executeFork shows the current nodes a tentative block that never becomes final.
 func (s *schedule) executeFork() {
 	s.t.Log("a fork executes the batches in transit")
 	s.delayedBatches = append(s.delayedBatches, s.delayBatches()...)
-	head := s.getHead()
-	block := s.chain.BuildBlock(head.Checkpoint.Block, s.chain.Network.GetSlotAt(s.getTime()), s.delayedBatches...)
-	diff := must(s.chain.Executor.Execute(head.Checkpoint.Block, []*protocol.Block{block}))
-	for _, n := range s.nodes {
-		if n.store.GetHead().Height == head.Height {
-			n.deliverTentativeBlock(diff)
-		}
-	}
+	s.deliverFork(s.delayedBatches)
 }
 
 func (s *schedule) returnRow() {

@@ -16,7 +16,7 @@ func (s *server) listNoteRoutes() []route {
 	return []route{
 		newSubmissionRoute("submitNote", "/v1/notes", "Consume an ID and publish a label", s.submitNote, client.NoteRequest{}, client.Operation{}),
 		{id: "passBarrier", method: http.MethodPost, path: "/v1/barriers", summary: "Wait until this node has every entry that is final at any node",
-			handle: s.passBarrier, response: client.Operation{}},
+			handle: s.passBarrier, response: client.Checkpoint{}},
 	}
 }
 
@@ -27,17 +27,17 @@ func (s *server) submitNote(writer http.ResponseWriter, request *http.Request) e
 func (s *server) buildNote(note *client.NoteRequest) (protocol.Operation, error) {
 	operation, err := operationbuilder.BuildNote(s.Self, operationbuilder.Fields{ID: note.ID, Label: note.Label, ExpiresAt: note.ExpiresAt})
 	if err == nil && !s.Network.GetCurrentEpoch().IsVersion4() {
-		err = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "a note or barrier needs protocol version 4, which is not active yet")
+		err = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "a note needs protocol version 4, which is not active yet")
 	}
 	return operation, err
 }
 
 func (s *server) passBarrier(writer http.ResponseWriter, request *http.Request) error {
-	note, err := (&localNode{server: s, request: request}).PassBarrier(request.Context())
+	checkpoint, err := (&localNode{server: s, request: request}).PassBarrier(request.Context())
 	if err != nil {
 		return err
 	}
-	return writeOperation(writer, http.StatusOK, &note)
+	return writeJSON(writer, http.StatusOK, &checkpoint)
 }
 
 // SubmitNote is that of client.Client.
@@ -48,50 +48,73 @@ func (n *localNode) SubmitNote(ctx context.Context, note client.NoteRequest, opt
 }
 
 // PassBarrier is that of client.Client. It waits for at most defaultWaitTimeout, whatever the timeout of the request.
-func (n *localNode) PassBarrier(ctx context.Context) (client.Operation, error) {
+func (n *localNode) PassBarrier(ctx context.Context) (client.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()
 	sender := &localNode{server: n.server, request: n.request}
 	sender.deadline, _ = ctx.Deadline()
-	timeoutErr := newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the note of the barrier is not final yet")
-	note, err := n.barrier.passRound(ctx, func() (client.Operation, error) {
-		note, err := sender.SubmitNote(ctx, client.NoteRequest{ID: protocol.NewDatedID().String()}, client.Options{Wait: true})
-		if note.Status != "" && (!note.Status.IsTerminal() || note.Position == nil) {
-			err = timeoutErr
-		}
-		return note, err
+	checkpoint, err := n.barrier.passRound(ctx, func() (client.Checkpoint, error) {
+		err := sender.waitForEarlierEntries(ctx)
+		return n.describeCheckpoint(n.Store.GetHead(), true), err
 	})
 	if err != nil && ctx.Err() != nil {
-		return note, timeoutErr
+		err = newBarrierTimeout()
 	}
-	return note, err
+	return checkpoint, err
 }
 
-// sharedBarrier lets one note serve all requests that arrived before it was created.
+// waitForEarlierEntries finalizes a note, which needs no clock. If the node's checkpoint permits none, a later one may,
+// so it first waits for a checkpoint of the current time.
+func (n *localNode) waitForEarlierEntries(ctx context.Context) error {
+	if n.isRemoved() { // A removal is permanent, and no later entry is the member's.
+		return nil
+	}
+	if !n.canFinalizeNote() {
+		if err := n.Node.WaitForNewCheckpoint(ctx); err != nil || !n.canFinalizeNote() {
+			return err
+		}
+	}
+	note, err := n.SubmitNote(ctx, client.NoteRequest{ID: protocol.NewDatedID().String()}, client.Options{Wait: true})
+	if note.Status != "" && (!note.Status.IsTerminal() || note.Position == nil) {
+		return newBarrierTimeout()
+	}
+	return err
+}
+
+func (s *server) canFinalizeNote() bool {
+	configuration := s.Store.GetHead().Configuration
+	return configuration.IsVersion4() && configuration.IsActive(s.Self)
+}
+
+func newBarrierTimeout() error {
+	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the barrier has timed out: the node has no checkpoint that follows the request")
+}
+
+// sharedBarrier lets one round serve all requests that arrived before it began.
 type sharedBarrier struct {
 	startedRoundCount atomic.Uint64
 	// lock guards the other fields, and is held during a round.
-	lock      *semaphore.Weighted
-	lastRound uint64
-	lastNote  client.Operation
+	lock           *semaphore.Weighted
+	lastRound      uint64
+	lastCheckpoint client.Checkpoint
 }
 
 func newSharedBarrier() *sharedBarrier { return &sharedBarrier{lock: semaphore.NewWeighted(1)} }
 
-// passRound returns the result of a successful call of finalizeNote, by any caller, that began after this call.
-func (b *sharedBarrier) passRound(ctx context.Context, finalizeNote func() (client.Operation, error)) (client.Operation, error) {
+// passRound returns the result of a successful call of runRound, by any caller, that began after this call.
+func (b *sharedBarrier) passRound(ctx context.Context, runRound func() (client.Checkpoint, error)) (client.Checkpoint, error) {
 	arrivalRound := b.startedRoundCount.Load()
 	if err := b.lock.Acquire(ctx, 1); err != nil {
-		return client.Operation{}, err
+		return client.Checkpoint{}, err
 	}
 	defer b.lock.Release(1)
 	if b.lastRound <= arrivalRound {
 		round := b.startedRoundCount.Add(1)
-		note, err := finalizeNote()
+		checkpoint, err := runRound()
 		if err != nil {
-			return client.Operation{}, err
+			return client.Checkpoint{}, err
 		}
-		b.lastRound, b.lastNote = round, note
+		b.lastRound, b.lastCheckpoint = round, checkpoint
 	}
-	return b.lastNote, nil
+	return b.lastCheckpoint, nil
 }

@@ -29,7 +29,7 @@ func TestNoteConsumesItsIDWithoutAnApprovalOrAnEvent(t *testing.T) {
 	require.True(t, client.HasCode(err, client.CodeIDConflict), err)
 	_, err = node.Client.SubmitNote(t.Context(), client.NoteRequest{ID: uuid.NewString(), Label: strings.Repeat("x", 65)}, wait)
 	require.True(t, client.HasCode(err, client.CodeInvalidField), err)
-	require.Greater(t, *must(node.Client.PassBarrier(t.Context())).Position, *note.Position)
+	require.Greater(t, must(node.Client.PassBarrier(t.Context())).LedgerSize, *note.Position+1)
 
 	transfer := must(node.Client.SubmitTransfer(t.Context(), newRemittance(), wait))
 	for event, err := range node.Client.StreamEvents(t.Context(), client.EventQuery{}) {
@@ -39,11 +39,10 @@ func TestNoteConsumesItsIDWithoutAnApprovalOrAnEvent(t *testing.T) {
 	}
 }
 
-func TestNoteAndBarrierAreRefusedRetryablyBeforeVersion4(t *testing.T) {
+func TestVersion3RefusesANoteRetryablyAndPassesABarrier(t *testing.T) {
 	node := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)).Nodes[0]
-	for _, path := range []string{"/v1/notes", "/v1/barriers"} {
-		response := sendRequest(node, "POST", path, `{"id": "`+uuid.NewString()+`"}`)
-		require.Equal(t, http.StatusServiceUnavailable, response.status)
-		require.Contains(t, string(response.body), "version 4")
-	}
+	response := sendRequest(node, "POST", "/v1/notes", `{"id": "`+uuid.NewString()+`"}`)
+	require.Equal(t, http.StatusServiceUnavailable, response.status)
+	require.Contains(t, string(response.body), "version 4")
+	require.Zero(t, must(node.Client.PassBarrier(t.Context())).LedgerSize)
 }

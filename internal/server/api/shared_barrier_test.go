@@ -12,21 +12,21 @@ import (
 
 func TestBarrierIsSharedOnlyByRequestsThatArrivedBeforeItsNote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		barrier, noteIDs, results := newSharedBarrier(), make(chan string), make([]string, 4)
+		barrier, blocks, results := newSharedBarrier(), make(chan string), make([]string, 4)
 		for index := range results {
 			go func() {
-				note, _ := barrier.passRound(t.Context(), func() (client.Operation, error) {
-					if id := <-noteIDs; id != "" {
-						return client.Operation{ID: id}, nil
+				checkpoint, _ := barrier.passRound(t.Context(), func() (client.Checkpoint, error) {
+					if block := <-blocks; block != "" {
+						return client.Checkpoint{Block: block}, nil
 					}
-					return client.Operation{}, errors.New("refused")
+					return client.Checkpoint{}, errors.New("refused")
 				})
-				results[index] = note.ID
+				results[index] = checkpoint.Block
 			}()
 			synctest.Wait()
 		}
-		for _, id := range []string{"first", "", "third"} {
-			noteIDs <- id
+		for _, block := range []string{"first", "", "third"} {
+			blocks <- block
 		}
 		synctest.Wait()
 		require.Equal(t, []string{"first", "", "third", "third"}, results)
