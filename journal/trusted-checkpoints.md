@@ -41,6 +41,22 @@ other signers to report no later epoch, and one round to all other connected pee
   configurations from each. The fan-out starts at 1 and grows eightfold after a round without progress: four rounds
   reach 400 peers. These figures are calculated, not measured.
 
+## Votes in an epoch with a known end
+
+After every node was restored to before the last epoch change, with `override-recovery`, the signers finalized in the old epoch, although
+`epochs.trusted` held its end. We had assumed that the check in `Certificate.CollectSignatures` covered every finalization. But a signer
+assembles its certificates from votes or reads them from its log, and neither passes that function. Nothing checked a signer's own votes.
+
+| Option | Result |
+|---|---|
+| Refuse the override | Rejected. Signers with intact but old logs fork in the same way, as the test shows. |
+| Apply the rule for certificates to votes | Rejected. It passes any checkpoint with a lower slot and size than the end, and a restored DAG can hold such a block that the real chain abandoned. |
+| Cast no vote in that epoch | Rejected by reasoning. A faulty peer that alone holds the last certificate could show it only to the signers' snapshot services, and they would never finalize it themselves. |
+| Vote only for the end itself or to skip a view, and check each certificate where the machine stores it | Chosen. |
+
+The signer's status gives the reason. Giving up the later epochs remains the members' explicit decision, by the runbook. These tests failed before:
+`TestSignerVotesOnlyForTheProvenEndOfItsEpoch`, `TestVotesOfOtherSignersFinalizeNothingBeyondTheProvenEnd` and `TestLoggedFinalizationBeyondTheProvenEndIsNotReplayed`.
+
 ## What remains
 
 A replay runs forward, so retired keys can feed it a false prefix before it reaches the trusted end. Authenticating

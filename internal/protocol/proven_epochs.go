@@ -22,6 +22,12 @@ func (p *ProvenEpochs) CheckFinalization(statement Statement) error {
 	return fmt.Errorf("view %s finalizes %+v, but its epoch is proven to end with %+v", statement.View, actual, end)
 }
 
+// PermitsVote reports whether a signer may sign statement. In an epoch with a proven end, the only checkpoint that it may
+// sign is that end: no slot or ledger size shows that another one is an ancestor of it. A nil receiver proves nothing.
+func (p *ProvenEpochs) PermitsVote(statement Statement) bool {
+	return p == nil || !statement.Kind.HasCheckpoint() || int(statement.View.Epoch) >= len(p.Ends) || statement.Checkpoint == p.Ends[statement.View.Epoch]
+}
+
 // SetProvenEpochs records certified epochs that this node may not have executed yet.
 func (n *Network) SetProvenEpochs(proven *ProvenEpochs) { n.provenEpochs.Store(proven) }
 

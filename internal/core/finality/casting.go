@@ -7,9 +7,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// castVote signs statement if the log permits it. It is the only place that signs a vote.
+// castVote signs statement if the log and the proven epochs permit it. It is the only place that signs a vote.
 func (m *Machine) castVote(statement protocol.Statement) bool {
-	if !m.log.permitsVote(statement) {
+	if !m.log.permitsVote(statement) || !m.config.Network.GetProvenEpochs().PermitsVote(statement) {
 		return false
 	}
 	if invariant.IsEnabled() {

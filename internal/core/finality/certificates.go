@@ -60,6 +60,10 @@ func (m *Machine) addCertificate(certificate *protocol.Certificate, source certi
 	if certificate.View.Epoch > m.epoch.Number {
 		return // The machine cannot store it, and its output would make the vote filter drop the votes for it.
 	}
+	// No verifier has checked a certificate that was assembled from votes or read from the log.
+	if certificate.View.Epoch == m.epoch.Number && m.config.Network.GetProvenEpochs().CheckFinalization(certificate.Statement) != nil {
+		return
+	}
 	if certificate.Kind.HasCheckpoint() && m.announced.addStatement(certificate.Statement) {
 		m.output.Certificates = append(m.output.Certificates, certificate)
 	}

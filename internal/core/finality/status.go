@@ -18,7 +18,7 @@ const (
 	ModeObserving Mode = iota
 	// ModeQuerying is a signer that waits for replies to its restart query.
 	ModeQuerying
-	// ModeRecovering is a signer that has lost votes and has not reached its first voting view.
+	// ModeRecovering is a signer that has lost votes and has not reached its first voting view, or that lacks the proven end of its epoch.
 	ModeRecovering
 	ModeVoting
 )
@@ -112,6 +112,8 @@ func (m *Machine) describeMode() (Mode, string) {
 	case !m.isSigner:
 		return ModeObserving, fmt.Sprintf("the consensus key is %s, but epoch %d lists %s",
 			m.config.Signer.GetPublicKey(), m.epoch.Number, m.epoch.Members[m.config.Self].Keys.Consensus)
+	case m.config.Network.IsBeforeProvenEpoch(m.epoch.Number) && !m.isEpochEnded():
+		return ModeRecovering, fmt.Sprintf("epoch %d is proven to have ended: recovery waits for its remaining history, and no override resumes voting in it", m.epoch.Number)
 	case m.log.trust == trustRecovering && len(counted) < requiredCount:
 		return ModeRecovering, fmt.Sprintf("the vote log is missing, corrupt or outdated: recovery needs replies from %d other signers "+
 			"that are not recovering, and has %d; if too few remain, only an operator override resumes voting", requiredCount, len(counted))
