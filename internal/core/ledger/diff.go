@@ -27,6 +27,8 @@ type Diff struct {
 	Timeouts []protocol.Operation
 	// Outcomes has one element per operation of Blocks, in order.
 	Outcomes []protocol.Outcome
+	// Buffered are the deferred batches of Blocks that entered the buffer or Resumed. Further copies do not.
+	Buffered []BufferedBatch
 	// Resumed are the buffered batches that the chain block executed. Their entries follow those of Blocks.
 	Resumed []ResumedBatch
 	// FirstPosition is the ledger size before the chain block.

@@ -20,7 +20,7 @@ type execution struct {
 	// activationSlot is the result of findActivationSlot.
 	activationSlot protocol.Slot
 	// earlyBatches has the deferred batches of the chain block by their buffer keys, of which tableBufferedBatches has none.
-	earlyBatches map[string]*protocol.Batch
+	earlyBatches map[string]BufferedBatch
 	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
 	ownsAmounts bool
 	// entryBuckets is indexed by member. It and poolUsages are loaded on first use.
@@ -53,7 +53,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 	e.checksReservedIDs = e.hasStaleReservation()
 	for _, block := range target.Blocks {
 		for _, batch := range block.Batches {
-			if err := e.executeOrDeferBatch(batch); err != nil {
+			if err := e.executeOrDeferBatch(block, batch); err != nil {
 				return err
 			}
 		}

@@ -17,6 +17,12 @@ const bufferedBatchChargeBytes = 8 << 10
 // bufferPool bounds tableBufferedBatches.
 var bufferPool = memoryPool{tableBufferBytes, 64 << 20, 2}
 
+// BufferedBatch is an early batch with the block that holds it.
+type BufferedBatch struct {
+	*protocol.Batch
+	Block *protocol.Block
+}
+
 // encodeBufferKey returns a key of tableBufferedBatches, which starts with the sequence's key in tableSequences.
 func encodeBufferKey(sequenceKey string, index uint32) string {
 	return string(binary.BigEndian.AppendUint32([]byte(sequenceKey), index))
@@ -44,19 +50,21 @@ func (e *execution) listBufferKeys() []string {
 }
 
 // addEarlyBatch keeps the first copy for a key.
-func (e *execution) addEarlyBatch(key string, batch *protocol.Batch) {
+func (e *execution) addEarlyBatch(key string, batch BufferedBatch) {
 	if e.earlyBatches == nil {
-		e.earlyBatches = map[string]*protocol.Batch{}
+		e.earlyBatches = map[string]BufferedBatch{}
 	}
-	if e.earlyBatches[key] == nil && e.layer.Records.GetValue(tableBufferedBatches, key) == "" {
+	if e.earlyBatches[key].Batch == nil && e.layer.Records.GetValue(tableBufferedBatches, key) == "" {
 		e.earlyBatches[key] = batch
 	}
 }
 
-// readBufferedBatch returns the batch with a key from listBufferKeys.
-func (e *execution) readBufferedBatch(key string) (*protocol.Batch, error) {
-	if batch := e.earlyBatches[key]; batch != nil {
-		return batch, nil
+// takeBufferedBatch removes and returns the batch with a key from listBufferKeys.
+func (e *execution) takeBufferedBatch(key string) (*protocol.Batch, error) {
+	defer e.removeBufferedBatch(key)
+	if batch, isEarly := e.earlyBatches[key]; isEarly {
+		e.layer.Buffered = append(e.layer.Buffered, batch)
+		return batch.Batch, nil
 	}
 	return protocol.DecodeBatch([]byte(e.layer.Records.GetValue(tableBufferedBatches, key)))
 }
@@ -93,15 +101,16 @@ func (e *execution) storeMemberBatches(keys []string) {
 	})
 	lastIndex := len(keys) - 1
 	for index, key := range keys {
-		batch := e.earlyBatches[key]
+		batch, isEarly := e.earlyBatches[key]
 		delete(e.earlyBatches, key)
-		if batch == nil || batch.Reference.Slot >= e.layer.Checkpoint.Slot || e.exceedsSequenceLifetime(batch.Reference.Slot) ||
+		if !isEarly || batch.Reference.Slot >= e.layer.Checkpoint.Slot || e.exceedsSequenceLifetime(batch.Reference.Slot) ||
 			!e.ensureSequence(member, key[:sequenceKeySizeBytes]) {
 			continue
 		}
 		for ; lastIndex >= index; lastIndex-- {
 			if e.chargeMemory(bufferPool, member, bufferedBatchChargeBytes+len(batch.Encoded)) {
 				e.setValue(tableBufferedBatches, key, string(batch.Encoded))
+				e.layer.Buffered = append(e.layer.Buffered, batch)
 				break
 			}
 			e.removeBufferedBatch(keys[lastIndex])

@@ -63,8 +63,8 @@ func (r *Records) CountSequenceBytes() (sizeBytes uint64) {
 	return sizeBytes
 }
 
-// executeOrDeferBatch is executeBatch, unless batch precedes an earlier batch of its sequence.
-func (e *execution) executeOrDeferBatch(batch *protocol.Batch) error {
+// executeOrDeferBatch is executeBatch, unless batch precedes an earlier batch of its sequence. block is nil for a batch that is due.
+func (e *execution) executeOrDeferBatch(block *protocol.Block, batch *protocol.Batch) error {
 	sequence, isPresent := batch.GetSequence()
 	configuration := e.layer.Configuration
 	if !isPresent || !configuration.IsVersion4() || !HasAuthority(configuration, batch.Member, batch.Key, protocol.KindTransfer) {
@@ -73,7 +73,7 @@ func (e *execution) executeOrDeferBatch(batch *protocol.Batch) error {
 	key := encodeMemberKey(batch.Member, sequence.ID[:])
 	nextIndex := e.layer.Records.GetNextBatchIndex(batch.Member, sequence.ID)
 	if sequence.Index > nextIndex && !sequence.IsDue {
-		e.addEarlyBatch(encodeBufferKey(key, sequence.Index), batch)
+		e.addEarlyBatch(encodeBufferKey(key, sequence.Index), BufferedBatch{batch, block})
 		for range batch.Operations {
 			e.cursor.advanceOperation(e.branch)
 			e.layer.Outcomes = append(e.layer.Outcomes, protocol.OutcomeDeferred)
@@ -123,11 +123,10 @@ func (e *execution) resumeDueBatches() error {
 		if precedingCount != 0 {
 			continue
 		}
-		batch, err := e.readBufferedBatch(key)
-		e.removeBufferedBatch(key)
+		batch, err := e.takeBufferedBatch(key)
 		if err == nil {
 			e.cursor = prefetchCursor{operations: batch.Operations}
-			err = e.executeOrDeferBatch(batch)
+			err = e.executeOrDeferBatch(nil, batch)
 		}
 		if err != nil {
 			return fmt.Errorf("buffered batch %x: %w", key, err)

@@ -144,3 +144,20 @@ func TestDueBatchSkipsTheEarlierIndexes(t *testing.T) {
 	require.False(t, diff.Records.HasBufferedBatch(0, protocol.Sequence{Index: 1}))
 	require.Equal(t, ids[4:], listEntryIDs(chain.CommitBlock(1, due, batches[4])), "a replay must not lower the next index")
 }
+
+func TestReplaysOfAnEarlyBatchCountAsUnpositioned(t *testing.T) {
+	chain := chaintest.NewChain(t, protocoltest.NewFixture(4, 4, 4))
+	batches, _ := signSequence(chain, 0, 2, 1, 0)
+	countUnpositionedRows := func(batches ...*protocol.Batch) (rowCount int) {
+		for _, sizeBytes := range chain.CommitBlock(1, batches...).IterateUnpositionedBytes() {
+			rowCount += sizeBytes / len(batches[0].Operations[0].AppendTo(nil))
+		}
+		return rowCount
+	}
+	require.Equal(t, 1, countUnpositionedRows(batches[1], batches[1]), "two copies in one block")
+	require.Equal(t, 1, countUnpositionedRows(batches[1]), "a copy of a buffered batch")
+	require.Equal(t, 0, countUnpositionedRows(batches[0]))
+	require.Equal(t, 2, countUnpositionedRows(batches[1], batches[0]), "a replay in a live sequence")
+	chain.CommitBlock(chain.Network.Timing.CountSlots(31_000))
+	require.Equal(t, 2, countUnpositionedRows(batches[1], batches[0]), "a replay of a deleted sequence")
+}

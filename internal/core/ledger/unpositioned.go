@@ -2,32 +2,32 @@ package ledger
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // IterateUnpositionedBytes yields the producer of each block that has operations without a position, and their
-// encoded size. Every node stores those bytes, and no quota of the ledger covers them. The first copy of a buffered
-// batch does not count, since its operations get their positions later.
+// encoded size. Every node stores those bytes, and no quota of the ledger covers them. A batch of Buffered counts with
+// its outcomes in Resumed, and not at all if it still waits.
 func (d *Diff) IterateUnpositionedBytes() iter.Seq2[protocol.MemberIndex, int] {
 	return func(yield func(protocol.MemberIndex, int) bool) {
 		var encoded []byte
-		outcomes, buffered := d.Outcomes, map[protocol.Hash]bool{}
+		remaining, laterOutcomes := d.Outcomes, d.collectBufferedOutcomes()
 		for _, block := range d.Blocks {
 			sizeBytes := 0
 			for _, batch := range block.Batches {
-				isBuffered := outcomes[0] == protocol.OutcomeDeferred && !buffered[batch.Digest] && d.hasBufferedOrResumed(batch)
-				if isBuffered {
-					buffered[batch.Digest] = true
+				outcomes := remaining[:len(batch.Operations)]
+				remaining = remaining[len(outcomes):]
+				if later, isBuffered := laterOutcomes[batch.Digest]; isBuffered {
+					outcomes = later
+					delete(laterOutcomes, batch.Digest) // Only the first copy enters the buffer.
 				}
-				for index := range batch.Operations {
-					if !outcomes[index].HasPosition() && !isBuffered {
+				for index, outcome := range outcomes {
+					if !outcome.HasPosition() {
 						encoded = batch.Operations[index].AppendTo(encoded[:0])
 						sizeBytes += len(encoded)
 					}
 				}
-				outcomes = outcomes[len(batch.Operations):]
 			}
 			if sizeBytes > 0 && !yield(block.Producer, sizeBytes) {
 				return
@@ -36,8 +36,16 @@ func (d *Diff) IterateUnpositionedBytes() iter.Seq2[protocol.MemberIndex, int] {
 	}
 }
 
-func (d *Diff) hasBufferedOrResumed(batch *protocol.Batch) bool {
-	sequence, _ := batch.GetSequence()
-	return d.Records.HasBufferedBatch(batch.Member, sequence) ||
-		slices.ContainsFunc(d.Resumed, func(resumed ResumedBatch) bool { return resumed.Digest == batch.Digest })
+// collectBufferedOutcomes maps the digest of each batch of Buffered to its outcomes in Resumed, or to nil.
+func (d *Diff) collectBufferedOutcomes() map[protocol.Hash][]protocol.Outcome {
+	outcomes := make(map[protocol.Hash][]protocol.Outcome, len(d.Buffered))
+	for _, batch := range d.Buffered {
+		outcomes[batch.Digest] = nil
+	}
+	for _, batch := range d.Resumed {
+		if _, isBuffered := outcomes[batch.Digest]; isBuffered {
+			outcomes[batch.Digest] = batch.Outcomes
+		}
+	}
+	return outcomes
 }

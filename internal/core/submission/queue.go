@@ -75,7 +75,7 @@ type candidateBatch struct {
 func NewQueue(network *protocol.Network, self protocol.MemberIndex) *Queue {
 	return &Queue{
 		network: network, self: self, entries: map[protocol.Hash][]*queuedBatch{}, included: [2]map[protocol.Hash]struct{}{{}, {}},
-		quotas: byteQuotas{network, map[protocol.MemberIndex]*quotaBucket{}, map[includedBatch]protocol.MemberIndex{}, peakBuckets{}},
+		quotas: byteQuotas{network, map[protocol.MemberIndex]*quotaBucket{}, map[includedBatch]protocol.MemberIndex{}, map[protocol.Hash]bufferedInclusion{}, peakBuckets{}},
 	}
 }
 

@@ -66,7 +66,9 @@ type byteQuotas struct {
 	buckets map[protocol.MemberIndex]*quotaBucket
 	// senders holds the batches of the own blocks that are not final. The limit on unfinalized work bounds it.
 	senders map[includedBatch]protocol.MemberIndex
-	peaks   peakBuckets
+	// buffered holds, by digest, those of them that wait in the ledger's sequence buffer, whose size bounds it.
+	buffered map[protocol.Hash]bufferedInclusion
+	peaks    peakBuckets
 }
 
 type quotaBucket struct {
@@ -79,6 +81,11 @@ type quotaBucket struct {
 type includedBatch struct {
 	slot   protocol.Slot
 	digest protocol.Hash
+}
+
+type bufferedInclusion struct {
+	sender, member protocol.MemberIndex
+	sequence       protocol.Sequence
 }
 
 // refillBucket returns the current bucket of the member that runs node, and its rate.
@@ -150,21 +157,51 @@ func (q *Queue) HandleCommit(now time.Time, diffs []*ledger.Diff) {
 			q.quotas.peaks.chargeEntries(ledgerTime, epoch, batch, outcomes)
 		}
 		visitBatches(diff, func(block *protocol.Block, batch *protocol.Batch, outcomes []protocol.Outcome) {
-			if block.Producer != q.self {
-				return
-			}
-			if sender, isKnown := q.quotas.senders[includedBatch{block.Slot, batch.Digest}]; isKnown {
-				refundBytes := min(decisionRefundBytes, len(batch.Encoded)/len(outcomes)) * countAppliedDecisions(batch, outcomes)
-				q.quotas.chargeBytes(now, sender, (rejectionCostFactor-1)*countRejectedBytes(batch, outcomes)-refundBytes)
-				decisionBytes := &q.quotas.buckets[epoch.GetOwner(sender)].exemptBytes[classDecision]
-				*decisionBytes = max(0, *decisionBytes-float64(refundBytes))
+			if sender, isKnown := q.findInclusionSender(block, batch); isKnown {
+				q.quotas.chargeOutcomes(now, sender, batch, outcomes)
 			}
 		})
+		q.chargeResumedBatches(now, diff)
 	}
 	finalTime := q.network.GetSlotTime(diffs[len(diffs)-1].Checkpoint.Slot)
 	maps.DeleteFunc(q.quotas.senders, func(included includedBatch, _ protocol.MemberIndex) bool {
 		return finalTime.Sub(q.network.GetSlotTime(included.slot)) > protocol.MaxFinalityLag
 	})
+}
+
+// findInclusionSender returns the node that sent batch, if block is an own block.
+func (q *Queue) findInclusionSender(block *protocol.Block, batch *protocol.Batch) (_ protocol.MemberIndex, isKnown bool) {
+	if block.Producer != q.self {
+		return 0, false
+	}
+	sender, isKnown := q.quotas.senders[includedBatch{block.Slot, batch.Digest}]
+	return sender, isKnown
+}
+
+// chargeResumedBatches keeps the sender of each own inclusion that enters the sequence buffer, and charges it once that executes.
+func (q *Queue) chargeResumedBatches(now time.Time, diff *ledger.Diff) {
+	for _, batch := range diff.Buffered {
+		if sender, isKnown := q.findInclusionSender(batch.Block, batch.Batch); isKnown {
+			sequence, _ := batch.GetSequence()
+			q.quotas.buffered[batch.Digest] = bufferedInclusion{sender, batch.Member, sequence}
+		}
+	}
+	for _, batch := range diff.Resumed {
+		if included, isKnown := q.quotas.buffered[batch.Digest]; isKnown {
+			q.quotas.chargeOutcomes(now, included.sender, batch.Batch, batch.Outcomes)
+		}
+	}
+	maps.DeleteFunc(q.quotas.buffered, func(_ protocol.Hash, included bufferedInclusion) bool {
+		return !diff.Records.HasBufferedBatch(included.member, included.sequence)
+	})
+}
+
+// chargeOutcomes charges sender for the rejections of batch, and refunds its applied decisions.
+func (q *byteQuotas) chargeOutcomes(now time.Time, sender protocol.MemberIndex, batch *protocol.Batch, outcomes []protocol.Outcome) {
+	refundBytes := min(decisionRefundBytes, len(batch.Encoded)/len(outcomes)) * countAppliedDecisions(batch, outcomes)
+	q.chargeBytes(now, sender, (rejectionCostFactor-1)*countRejectedBytes(batch, outcomes)-refundBytes)
+	bucket, _ := q.refillBucket(now, sender)
+	bucket.exemptBytes[classDecision] = max(0, bucket.exemptBytes[classDecision]-float64(refundBytes))
 }
 
 func countAppliedDecisions(batch *protocol.Batch, outcomes []protocol.Outcome) (count int) {

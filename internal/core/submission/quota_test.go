@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -139,4 +140,46 @@ func TestProducersEnforceThePeakRateOfTheSigningMember(t *testing.T) {
 
 	f.deliverBatches(101, 102, 6, f.newBatch(6, 6, 1))
 	require.Equal(t, 4, f.GetStatistics().BatchCount, "after the rate has covered the excess")
+}
+
+func TestRejectedRowsOfABufferedBatchAreChargedOnce(t *testing.T) {
+	const self, other = 0, 1
+	for name, test := range map[string]struct {
+		producers      []protocol.MemberIndex // Of the copies of the early batch.
+		isSameDiff     bool
+		expectedFactor int
+	}{
+		"resumed by the same chain block": {[]protocol.MemberIndex{self}, true, rejectionCostFactor},
+		"resumed after 20 s":              {[]protocol.MemberIndex{self, other}, false, rejectionCostFactor},
+		"copy of a buffered batch":        {[]protocol.MemberIndex{other, self}, false, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := chaintest.NewChain(t, protocoltest.NewFixture(4, 4, 4))
+			queue := NewQueue(chain.Network, self)
+			signRow := func(index uint32) *protocol.Batch {
+				unfunded := protocoltest.NewTransfer(uint64(index+1), 2, 3, 1<<62, 0)
+				return chain.SignInSequence(protocoltest.GetSigner(2, "payment"), protocol.Sequence{Index: index}, unfunded)
+			}
+			first, early := signRow(0), signRow(1)
+			queue.quotas.chargeBytes(chain.Network.StartTime.Add(time.Hour), 2, 0) // No refill precedes that time.
+			commitBlock := func(producer protocol.MemberIndex, slotCount protocol.Slot, batches ...*protocol.Batch) {
+				diff := chain.CommitBlock(slotCount, batches...)
+				diff.Blocks[0].Producer = producer
+				if producer == self {
+					queue.quotas.chargeInclusion(diff.Checkpoint.Slot, 2, early)
+				}
+				queue.HandleCommit(chain.Network.StartTime, []*ledger.Diff{diff})
+			}
+			if test.isSameDiff {
+				commitBlock(self, 1, early, first)
+			} else {
+				for _, producer := range test.producers {
+					commitBlock(producer, 1, early)
+				}
+				commitBlock(other, chain.Network.Timing.CountSlots(20_000))
+				commitBlock(other, 1, first)
+			}
+			require.Equal(t, test.expectedFactor*len(early.Encoded), int(queue.quotas.buckets[2].usedBytes))
+		})
+	}
 }
