@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"fmt"
+
+	"github.com/go-json-experiment/json"
 )
 
 // The stable values of Problem.Code.
@@ -27,6 +29,7 @@ const (
 	CodeSyncing            = "syncing"
 	CodeStalled            = "stalled"
 	CodeUnavailable        = "unavailable"
+	CodeOutcomeUnknown     = "outcome_unknown"
 	CodeInternalError      = "internal_error"
 )
 
@@ -44,11 +47,20 @@ type Problem struct {
 	Checkpoint        *Checkpoint   `json:"checkpoint,omitzero" doc:"The checkpoint up to which the node searched."`
 	AvailableFrom     *HistoryStart `json:"available_from,omitzero" doc:"Where the node's history continues after the pruned range."`
 	Position          *uint64       `json:"position,omitzero" doc:"The final position of an operation whose entry is pruned."`
-	// IsInDoubt is set by the client if an earlier attempt of the same call may have been stored, and so may still pay.
+	// IsInDoubt is set by the client if an earlier attempt of the same call may have been stored, and so may still pay,
+	// or if the ID has an entry at Position, whose outcome the node lacks.
 	IsInDoubt bool `json:"-"`
 }
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d, %s)", p.Detail, p.Status, p.Code) }
+
+// UnmarshalJSON also sets IsInDoubt for a consumed ID, so that no caller takes its 410 for an unpaid operation.
+func (p *Problem) UnmarshalJSON(encoded []byte) error {
+	type fields Problem
+	err := json.Unmarshal(encoded, (*fields)(p))
+	p.IsInDoubt = p.Position != nil
+	return err
+}
 
 // HasCode reports whether err is or wraps a Problem with the given code.
 func HasCode(err error, code string) bool {

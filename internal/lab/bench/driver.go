@@ -238,7 +238,7 @@ func (d *driver) recordProblem(index uint32, problem *client.Problem) {
 	case problem.Position != nil:
 		response.Status = history.StatusAcknowledged // The ID is consumed, and the node lacks its entry.
 		d.recordPrunedTransfer(index, problem)
-	case problem.Code == client.CodeInternalError || problem.Code == client.CodeUnavailable:
+	case problem.Code == client.CodeInternalError || problem.Code == client.CodeUnavailable || problem.Code == client.CodeOutcomeUnknown:
 		response.Status = history.StatusUnknown // The node may have stopped after its disk write.
 	case response.Status != history.StatusUnknown:
 		response.Status = history.StatusRefused

@@ -17,7 +17,7 @@ func (a *response) hasCode(codes ...string) bool {
 
 // isRefused excludes a lost response and a node that is shutting down, which may have stored the transfer.
 func (a *response) isRefused() bool {
-	return a.problem != nil && !a.hasCode(client.CodeUnavailable, client.CodeInternalError, client.CodeHistoryPruned)
+	return a.problem != nil && !a.hasCode(client.CodeUnavailable, client.CodeOutcomeUnknown, client.CodeInternalError, client.CodeHistoryPruned)
 }
 
 // isAbsent excludes the 404 of a submission, which is about its original.

@@ -147,6 +147,9 @@ func (m *Machine) collidesWithRecord(operation *protocol.Operation) bool {
 
 // respondToRepeat returns the response to operation, which the node does not store. stored may be empty.
 func (m *Machine) respondToRepeat(operation *protocol.Operation, stored Result, entries *idEntries, hasHistoryGap bool) Result {
+	if err := m.checkOutcomeKnown(entries, hasHistoryGap); err != nil {
+		return Result{Err: err}
+	}
 	if m.checkKnown(stored, entries) != nil {
 		return Result{Err: m.describeMissingHistory(entries)}
 	}

@@ -41,7 +41,7 @@ type Item struct {
 	lateDeadlineMs int64
 
 	// These fields are only for the router.
-	isHeld   bool                 // An orderedRequest releases operation later.
+	isHeld   bool                 // An orderedRequest releases operation later, or the item is rewritten.
 	rows     []protocol.Operation // Released rows that must share a batch.
 	sequence *protocol.Sequence   // That of rows, or nil.
 }
@@ -119,6 +119,8 @@ type writeGroup struct {
 	number         uint64
 	items          []Item
 	operationCount int
+	// rewritten are the records that need no earlier segment once the group is durable.
+	rewritten []*record
 	// dueTime is when the deferral of the write ends.
 	dueTime  time.Time
 	isSynced bool
@@ -194,14 +196,31 @@ func (m *Machine) startWriteIfDue() {
 // CompleteWrite reports that the last Write is durable, and ends in lastSegment of the log. Only this
 // acknowledges its items and releases them to the router.
 func (m *Machine) CompleteWrite(lastSegment uint32) {
-	group := m.writtenGroup
+	group, hasNewSegment := m.writtenGroup, lastSegment != m.lastSegment
+	for _, pending := range group.rewritten {
+		m.moveToLastSegment(pending)
+	}
 	group.isSynced, m.writtenGroup, m.lastSegment = true, nil, lastSegment
 	m.effects.Signals = append(m.effects.Signals, group.synced)
 	m.effects.Items = append(m.effects.Items, slices.DeleteFunc(group.items, func(item Item) bool { return item.isHeld })...)
-	group.items = nil
+	if group.items, group.rewritten = nil, nil; hasNewSegment && m.sweptHistory != (historyState{}) {
+		m.rewriteAwaitingRecords()
+	}
 	m.releaseRows()
 	m.metrics.setBacklog(&m.backlog, &m.blocked)
 	m.metrics.syncSeconds.Observe(m.syncSchedule.recordCompletion(m.config.GetTime()).Seconds())
+}
+
+// moveToLastSegment releases the earlier segments of pending.
+func (m *Machine) moveToLastSegment(pending *record) {
+	if pending.isResolved {
+		return
+	}
+	if m.segmentCounts[pending.firstSegment]--; m.segmentCounts[pending.firstSegment] == 0 {
+		delete(m.segmentCounts, pending.firstSegment)
+	}
+	pending.firstSegment = m.lastSegment
+	m.segmentCounts[pending.firstSegment]++
 }
 
 // GetFirstSegment returns a segment before which the log holds only terminal operations.

@@ -1,7 +1,9 @@
 package outbox
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -32,4 +34,57 @@ func (m *Machine) describeMissingHistory(entries *idEntries) error {
 		return fmt.Errorf("id %s: %w", entries.Key.ID, ErrHistoryGap)
 	}
 	return entries.Missing
+}
+
+// checkOutcomeKnown returns ErrOutcomeUnknown if the attempt of the ID of entries waits for history that the node still lacks.
+func (m *Machine) checkOutcomeKnown(entries *idEntries, hasHistoryGap bool) error {
+	pending := m.records[entries.Key]
+	if pending == nil || !pending.awaitsHistory || entries.IsConsumed() || (entries.Missing == nil && !hasHistoryGap) {
+		return nil
+	}
+	return fmt.Errorf("id %s: %w", entries.Key.ID, ErrOutcomeUnknown)
+}
+
+// maxRewrittenBytesPerSegment bounds the mean cost of rewriteAwaitingRecords. It is far below the size of a log segment.
+const maxRewrittenBytesPerSegment = 1 << 20
+
+// rewriteAwaitingRecords logs the records that await history again. Their gap may never be filled, and would
+// otherwise prevent every truncation of the log.
+func (m *Machine) rewriteAwaitingRecords() {
+	var awaiting []*record
+	firstSegment := m.lastSegment
+	for _, pending := range m.records {
+		if pending.awaitsHistory {
+			awaiting, firstSegment = append(awaiting, pending), min(firstSegment, pending.firstSegment)
+		}
+	}
+	slices.SortFunc(awaiting, func(a, b *record) int { return bytes.Compare(a.operation.ID[:], b.operation.ID[:]) })
+	items, sizeBytes := m.buildLogItems(awaiting)
+	if sizeBytes > int(m.lastSegment-firstSegment)*maxRewrittenBytesPerSegment {
+		return
+	}
+	for _, item := range items {
+		m.appendItem(item)
+	}
+	m.openGroup.rewritten = awaiting
+}
+
+// buildLogItems returns the items that restore records. The router gets none of them.
+func (m *Machine) buildLogItems(records []*record) (items []Item, sizeBytes int) {
+	hasItem := map[*protocol.Batch]bool{}
+	for _, pending := range records {
+		if batch := pending.batch; batch == nil {
+			items = append(items, Item{operation: pending.operation, knownCutoffMs: pending.knownCutoffMs, isVersion4: pending.isVersion4, isHeld: true})
+			sizeBytes += pending.operation.GetMaxSizeBytes()
+		} else if !hasItem[batch] {
+			item := Item{batch: batch, isHeld: true}
+			for index := range batch.Operations {
+				if row := m.records[batch.Operations[index].GetKey()]; row != nil && row.batch == batch {
+					item.indexes = append(item.indexes, index)
+				}
+			}
+			items, sizeBytes, hasItem[batch] = append(items, item), sizeBytes+len(batch.Encoded), true
+		}
+	}
+	return items, sizeBytes
 }

@@ -72,7 +72,7 @@ func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
 		return result, err == nil, err
 	}
 	result = m.addTentativeState(chain, key, result)
-	if err := cmp.Or(m.checkKnown(result, &entries), m.checkReport(result, &entries, hasHistoryGap)); err != nil {
+	if err := cmp.Or(m.checkOutcomeKnown(&entries, hasHistoryGap), m.checkKnown(result, &entries), m.checkReport(result, &entries, hasHistoryGap)); err != nil {
 		return Result{}, false, err
 	}
 	return result, result.Operation != nil, nil

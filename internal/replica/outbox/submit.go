@@ -125,7 +125,7 @@ func (m *Machine) AdmitRows(s *Submission) {
 
 // isPostponement reports whether err refuses an attempt that a repeat of the request will start.
 func isPostponement(err error) bool {
-	return err != nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrHistoryGap) || errors.Is(err, ErrExpiryAhead))
+	return err != nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrHistoryGap) || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrExpiryAhead))
 }
 
 func (m *Machine) getLedgerTimes() ledgerTimes {

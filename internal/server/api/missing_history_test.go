@@ -45,7 +45,7 @@ func TestAcknowledgedTransferOutlastsAGap(t *testing.T) {
 	s.PassDuplicateWindow()
 	s.StartFromSnapshot(s.debtor)
 	for _, transfer := range []protocol.Operation{unsent, paid} {
-		s.requireLookup("410 retryable", transfer, s.debtor)
+		require.Equal(t, client.CodeOutcomeUnknown, s.requireLookup("503 retryable", transfer, s.debtor).problem.Code)
 		s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
 	}
 	s.FillGaps(s.debtor)
@@ -114,7 +114,7 @@ func TestExpiryWhoseMarkerIsInAGapHasOneEvent(t *testing.T) {
 	s.CommitOperations()
 	s.commitExpiry(transfer)
 	s.StartFromSnapshot(s.debtor)
-	s.requireLookup("410 retryable", transfer, s.debtor)
+	s.requireLookup("503 retryable", transfer, s.debtor)
 	s.FillGaps(s.debtor)
 	s.finalizeUntilLookup("200 expired", transfer, s.debtor)
 	require.Equal(t, []string{"expiry 1"}, s.listEvents(s.debtor))

@@ -92,6 +92,8 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return withReason("CH16", newFieldProblem(http.StatusUnprocessableEntity, "retry_of", "%v", err))
 	case errors.Is(err, outbox.ErrUnauthorized):
 		return withReason("DS0H", newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized, "%v", err))
+	case errors.Is(err, outbox.ErrOutcomeUnknown):
+		return newRefusal(http.StatusServiceUnavailable, client.CodeOutcomeUnknown, "%v", err)
 	case errors.Is(err, outbox.ErrUndetermined):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	case errors.Is(err, outbox.ErrOverloaded):
