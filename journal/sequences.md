@@ -55,6 +55,25 @@ The remaining 0.1 to 0.5 s lie after the last send, and are not traced. The buil
 
 The three reproducers passed once each on a loaded machine. The 20,000 unfunded rows were rejected 3.3 s after their acknowledgment.
 
+## Review
+
+A second reader (a model) found three defects, and reproduced each with a test.
+
+| Defect | Fix | Test |
+|---|---|---|
+| A producer charged rejections by the outcomes of its own block, where an early batch is only deferred. Its rejected rows cost 190 bytes instead of 1,520. | `Diff.Buffered` names the copy that entered the buffer. Its producer keeps the sender until the batch leaves. | `TestRejectedRowsOfABufferedBatchAreChargedOnce` |
+| The metric of unpositioned bytes exempted any batch with a buffered index, again in each chain block. A producer could replay the buffer unnoticed. | Only that copy is exempt. | `TestReplaysOfAnEarlyBatchCountAsUnpositioned` |
+| The outbox skips commits before a proven epoch, but the router does not. Neither resent a batch that was deferred there and dropped: 2 of 40 rows executed. | After skipped commits, every open batch counts as deferred. | `TestBatchThatWasDeferredBeforeTheProvenEpochIsResent` |
+
+Two simpler charges were rejected. If every producer charged the signer of a resumed batch, the cost would multiply by the number of producers. The existing map of senders
+forgets a batch after 12 s, and a batch can wait longer.
+
+No defect was found in `IsDue`. Its statement stays true once it is true, since entries are permanent and a late payment only expires. So a replay cannot reorder rows, and a false
+statement reorders only its signer's.
+
+Two observations were not tested or changed. Due batches resume in the order of member indexes, so beyond 40,000 rows in one chain block, later members wait. A batch that waits
+across chain blocks and then gets no positions is missing from the metric.
+
 ## Limits
 
 - `after` follows one row. If a cancellation ends that row early, the next request can pass the rows before it.

@@ -16,6 +16,8 @@ type sequence struct {
 	id        protocol.SequenceID
 	nextIndex uint32
 	batches   []sequenceBatch // The last indexes before nextIndex, from the first batch with a pending row on.
+	// markedHeight is that of the last diff that markDeferredBatches has applied to the sequence, or 0.
+	markedHeight uint64
 }
 
 type sequenceBatch struct {
@@ -55,10 +57,19 @@ func (m *Machine) appendBatch(target *sequence, rows []*record) {
 	m.sendRows(rows, new(target.getExtension(len(target.batches)-1)))
 }
 
-// markDeferredBatches sets sequenceBatch.isDeferred for the batches in the blocks of diff.
+// markDeferredBatches sets sequenceBatch.isDeferred for the batches in the blocks of diff. If the machine has skipped
+// commits, as it does before the proven epoch, any batch may have been deferred there.
 func (m *Machine) markDeferredBatches(diff *ledger.Diff) {
 	if len(m.sequences) == 0 {
 		return
+	}
+	for _, own := range m.sequences {
+		if diff.Height > max(own.markedHeight, m.final.Height)+1 {
+			for offset := range own.batches {
+				own.batches[offset].isDeferred = true
+			}
+		}
+		own.markedHeight = diff.Height
 	}
 	for batch, outcomes := range diff.IterateBatches() {
 		if batch.Member != m.config.Self || outcomes[0] != protocol.OutcomeDeferred {
