@@ -35,6 +35,20 @@ A request that fits one small batch needs no sequence. Several share one signatu
 
 On version 3 the node sends one batch per finality, whatever the balances. Keeping the prediction for that version would have kept all of its code.
 
+## The row that `after` names
+
+A request followed only that row, whose outcome was taken to imply those of the rows before it. Tests showed three ways in which it comes first: a cancellation, and a last
+row that repeats a final or a pending transfer. An early expiry has the same effect.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Copy the earlier request's pending rows into the later one | Quadratic memory for a chain of small requests. |
+| Link each record to its predecessors | It retains resolved records, and an ID that is already final has no record. |
+| Unless the request joins that row's sequence, wait for every ordered row that was admitted earlier | Chosen. It needs a counter, and one scan of the outbox per step while a request waits. It can wait one finality for an unrelated request. |
+
+No rule of one node helps after a failover: the other node sees the cancellation or expiry, but not the pending rows before it. Such an ID therefore gets
+`unknown_preceding_id`, on which the file command already waits for its earlier requests.
+
 ## Measurements
 
 `bench --scenario payroll --nodes 10 --accounts 200000 --duration 25s`, with emulated delay on 32 idle cores, alternating with release 0.3.0. Seconds for the
@@ -76,5 +90,5 @@ across chain blocks and then gets no positions is missing from the metric.
 
 ## Limits
 
-- `after` follows one row. If a cancellation ends that row early, the next request can pass the rows before it.
+- If a last row repeats a final transfer, only the node that has its request knows the rows before it. The file command names only a row in transit.
 - A row that needs an approval is refused, so no sequence holds its position. The node still reads balances to decide which later rows it refuses too.
