@@ -55,6 +55,7 @@ assembles its certificates from votes or reads them from its log, and neither pa
 | Vote only for the end itself or to skip a view, and check each certificate where the machine stores it | Chosen. |
 
 The signer's status gives the reason. Giving up the later epochs remains the members' explicit decision, by the runbook. These tests failed before:
+`TestRestoredSignersFinalizeNothingUntilTheyGiveUpTheLaterEpoch` on four whole nodes,
 `TestSignerVotesOnlyForTheProvenEndOfItsEpoch`, `TestVotesOfOtherSignersFinalizeNothingBeyondTheProvenEnd` and `TestLoggedFinalizationBeyondTheProvenEndIsNotReplayed`.
 
 ## What remains

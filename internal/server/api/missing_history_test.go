@@ -48,6 +48,9 @@ func TestAcknowledgedTransferOutlastsAGap(t *testing.T) {
 		require.Equal(t, client.CodeOutcomeUnknown, s.requireLookup("503 retryable", transfer, s.debtor).problem.Code)
 		s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
 	}
+	var page client.TransferPage
+	require.NoError(t, json.Unmarshal(s.requireResponse("200", s.debtor, "/v1/transfers?status=pending", nil).body, &page))
+	require.Len(t, page.Transfers, 2)
 	s.FillGaps(s.debtor)
 	s.finalizeUntilLookup("200 expired", unsent, s.debtor)
 	s.requireLookup("200 final", paid, s.debtor)

@@ -370,7 +370,8 @@ func (l *transferListing) examineAttempt(attempt *protocol.Operation, isListed f
 	switch {
 	case errors.Is(err, outbox.ErrAnnounced), errors.Is(err, outbox.ErrOutdatedSignature): // It is neither pending nor an outcome.
 		return nil
-	case errors.Is(err, outbox.ErrNodeRemoved), errors.Is(err, outbox.ErrNodeIsolated): // The operator needs these to repeat them at another node.
+	// The operator needs these to repeat them or look them up at another node.
+	case errors.Is(err, outbox.ErrNodeRemoved), errors.Is(err, outbox.ErrNodeIsolated), errors.Is(err, outbox.ErrOutcomeUnknown):
 		state, isFound, err = outbox.State{Operation: attempt}, true, nil
 	}
 	if err != nil && !errors.Is(err, outbox.ErrUndetermined) {
