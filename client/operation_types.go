@@ -133,6 +133,7 @@ type Operation struct {
 	Status           Status          `json:"status" enum:"pending,tentative,reserved,final,rejected,expired"`
 	Position         *uint64         `json:"position,omitzero" nullable:"false" doc:"The index in the ledger. It can change while tentative."`
 	Time             time.Time       `json:"time,omitzero" doc:"The ledger time of execution."`
+	IsTimeDisputed   bool            `json:"is_time_disputed,omitzero" doc:"The time may be wrong: the entry is backfilled history of protocol version 1, and other members have not confirmed its time."`
 	Reason           string          `json:"reason,omitzero" doc:"An ISO 20022 code, such as AM04: why the operation was rejected, or else the reason that it states."`
 	ReasonDetail     string          `json:"reason_detail,omitzero"`
 	RetryID          string          `json:"retry_id,omitzero" format:"uuid" doc:"The id under which to send a rejected or expired operation again. Every node states the same one, from protocol version 4 on."`

@@ -11,4 +11,4 @@ Found by an independent tester (a model), testing a record of clients' requests.
 **Limit.** A node whose ID index starts after that entry, as after a snapshot or [later pruning](bug-superseded-rejection-returns-after-pruning.md), cannot know of it and keeps the row. That attempt was rejected, and no later one paid this member.
 Omitting every such row would hide true rejections, and keeping other members' markers needs a new format of the member history.
 
-**Test.** `TestPrunedCreditorListsNoRejectionThatALaterAttemptFollows`.
+**Replaced**, with its test, by [a rule that needs no other member's entries](bug-superseded-rejection-returns-after-pruning.md).

@@ -13,3 +13,5 @@
 **Cost:** one more index look-up per unpaid row, at a removed member only.
 
 **Tests:** `TestRemovedMemberListsNoRejectionWhoseRetryExpired` fails without the fix. `TestRemovedMemberListsARejectionThatFollowsAnExpiry` has the other order. The tester's script passes.
+
+**Replaced.** [Every creditor now lists that row](bug-superseded-rejection-returns-after-pruning.md), and the first test is `TestRemovedMemberListsARejectionWhoseRetryExpired`.

@@ -31,10 +31,28 @@ Reading the rule showed a second hole: it counted nodes, so a member's secondary
 |---|---|
 | Delete the certificates, since the times are marked anyway (85 lines) | Rejected. A look-up has no mark, and its time could then be any in the gap. |
 | One mark per certified range, as before | Rejected. It would rewrite the file and add a warning for each checkpoint with an entry. A gap gets one mark. |
-| Replace a refuted slot | Not built. It rewrites the history log and the archive's index of slots. Such a time stays marked, and the log says so. |
+| Replace a refuted slot | Not built at first, see below. It rewrites the history log and the archive's index of slots. Such a time stays marked, and the log says so. |
 
 **Cost.** Up to two certificates per checkpoint with entries, and a second download for the confirmation. While one member is the only source of a version 1 range,
 its statements are available only as JSON. Times that 0.3.0 stored without a mark stay unmarked, because nothing records their source.
 
 **Tests.** `TestTimesOfASoleHolderAreBoundedAndDisputedUntilConfirmed`, whose case with a hidden certificate is the reproducer's, and
 `TestBackupConfirmsDisputedTimesOnlyIfItSharesThem`.
+
+## Correcting a refuted time
+
+A refuted time stayed for good, and only statements marked it. Three cases of the first test asserted that. Confirmed slots now replace the stored ones.
+
+| Option | Result |
+|---|---|
+| Supersede the records, as after `ResetBackfill` | Not built. Each page would restart the node and rewrite the whole log, so one holder could cause thousands of restarts. |
+| A file of corrections, held in memory | Not built. The holder chooses its size, and each page rewrites it. |
+| One archive key per corrected position, applied when a record is read | Kept. One batch also repairs the index of slots, before the mark ends. An entry after the last correction costs one atomic load. |
+
+While a range is partly corrected, its slots do not ascend with its positions. A period that ends before the range would then include entries of it without a mark, so
+`findFirstPosition` stops at the range's start. Reading that code showed two more holes: positions took an opening balance from inside a disputed range, and `restore --fill-gaps`
+imported a backup's slot keys outside the gaps.
+
+Until the confirmation, an operation has `is_time_disputed`, and its pacs.008 gets 410, like a camt.053. Release 0.3.0 ignores the corrections, so a rollback shows the old times again.
+
+**Tests.** `TestRefutedSlotsAreCorrected` and `TestLookUpsMarkADisputedTime`.

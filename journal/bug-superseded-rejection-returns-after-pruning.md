@@ -15,6 +15,17 @@ a 503 that never ends. `TestBackfilledRejectionsBeforeTheIDIndexAreListed` faile
 **Suggested fix (not built):** `archiveStep` reads every entry that it prunes, so it could store the position of each own rejection that another entry names as its predecessor. That is a new record, and
 disk format 3 is frozen. The record of unknown outcomes is no substitute: it has no position, and makes the outbox refuse the ID. A node that starts from a snapshot would need the backfill to supply those positions.
 
-**Open.** The expected-failure test is `superseded-rejection-returns-after-pruning.py`.
+[One outcome per ID](one-outcome-per-id.md) ended new chains in protocol version 4, and left the older ones.
 
-**Ended** by [one outcome per ID](one-outcome-per-id.md) in protocol version 4, which replaces the code and the tests above. `TestRetryChangesNoReportOfTheUnpaidID` replaces the reproducer.
+**Fix.** The cause was that a creditor's row depended on entries of which it is no party, and which it therefore need not hold. Its listings and searches now show the deciding
+attempt among its own entries (`IsDecidingOwnEntry`). That row is true: the attempt was rejected, and none paid this member. It equals the creditor's event, and has no `retry_id`.
+
+| Option | Result |
+|---|---|
+| Record each superseded position in `archiveWriter`, which pruning and the backfill share | Not built. It cannot serve history that a release has already pruned, and only released versions write such chains. Nodes would still disagree. |
+| List every attempt | Not built. A paid ID would be back in `status=rejected`, which is [an earlier bug](bug-listing-rejected-after-paid-retry.md). |
+| Decide among the member's own entries | Kept. It needs no record, and deletes the search's special case for an expired retry. |
+
+**Cost.** A creditor with all history now lists a row that it omitted, and whose ID's look-up shows the expiry or the other creditor. The debtor's rows are unchanged.
+
+**Test.** `TestCreditorListsTheSameAttemptsWithAnyRetention` compares one creditor with all history, after pruning, and after a lost disk.

@@ -26,3 +26,15 @@ entries has 92% of the time in reading and decoding one 8 KB record per row. Sma
 **Recalls.** A recall is declined by its own ID, which only the event stream showed, so a clerk could not respond to one. The index already had
 each entry's kind, so `type` lists returns, recalls and their refusals. It does not say whether a recall is still open: the ledger stores no
 state for one, and a return names the transfer, not the recall.
+
+**Expired and pending returns.** `type` was refused with those statuses, since only the history had an index of kinds. Both listings filter each attempt anyway, so they now
+filter by kind too (`TestLinkedOperationsAreListedAsExpiredAndPending`).
+
+**Retries in a search.** The index gave a retry the key of its first ID only if its memo stated that as a UETR. A search for a plain transfer's ID showed the rejection, and
+missed the paid retry (`TestSearchByIDFindsRetriesWithoutAUETR`).
+
+| Option | Result |
+|---|---|
+| Index each retry under its first ID | Impossible without the memo, because the derivation is one-way. |
+| Follow the chain while each ID is unpaid | Not built. A pruning creditor lacks an attempt that went to another member, and would stop there. |
+| Query the index for the ID and its 64 retries at once | Kept. It replaces the UETR key. Each key costs a probe of every run, so an ID that the stated debtor has paid takes only its own. |

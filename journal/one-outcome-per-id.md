@@ -36,8 +36,8 @@ unpaid outcomes for `max_lifetime_ms`, where 0.3.0 waited only for the other nod
 
 ## What remains
 
-Chains from before the activation still have several entries, so listings still look up each unpaid row. A creditor that has pruned such a chain's later attempt to another creditor
-lists its own rejected attempt, without a `retry_id`.
+Chains from before the activation still have several entries, so listings still look up each unpaid row. A creditor lists
+[the last attempt in its own history](bug-superseded-rejection-returns-after-pruning.md).
 
 ## Checks
 

@@ -114,13 +114,12 @@ func (p *Payment) getType() *messageType {
 	return findMessageType(func(candidate *messageType) bool { return strings.HasPrefix(p.Definition, candidate.name) })
 }
 
-// FindIdentifiers returns the EndToEndId and the UETR that memo states, or "". It builds no other element, since it runs during commits.
-func FindIdentifiers(memo []byte) (endToEndID, uetr string) {
+// FindEndToEndID returns the EndToEndId that memo states, or "". It builds no other element, since it runs during commits.
+func FindEndToEndID(memo []byte) string {
 	var content struct {
 		Transaction struct {
 			Identifiers struct {
 				EndToEndID Element `json:"EndToEndId"`
-				UETR       Element `json:"UETR"`
 			} `json:"PmtId"`
 			Format1ID string `json:"end_to_end_id"`
 		} `json:"payment"`
@@ -130,10 +129,10 @@ func FindIdentifiers(memo []byte) (endToEndID, uetr string) {
 		err = json.Unmarshal(document, &content)
 	}
 	if err != nil {
-		return "", ""
+		return ""
 	}
 	identifiers := &content.Transaction.Identifiers
-	return cmp.Or(identifiers.EndToEndID.Text, content.Transaction.Format1ID), strings.TrimSpace(identifiers.UETR.Text)
+	return cmp.Or(identifiers.EndToEndID.Text, content.Transaction.Format1ID)
 }
 
 // IsSamePayment reports whether two payments differ at most in the message that carried them.

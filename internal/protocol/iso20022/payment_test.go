@@ -177,7 +177,7 @@ func TestEndToEndIDIsFoundInEveryMemoFormat(t *testing.T) {
 	}
 	withAttributes := `{"format_version":2,"payment":{"@a":"1","PmtId":{"@a":"2","EndToEndId":{"@{urn:example}type":"Max35Text","#":"E1"}}}}`
 	for _, memo := range []string{plain, string(compressed), withAttributes, `{"format_version":1,"payment":{"end_to_end_id":"E1"}}`} {
-		if actual, _ := FindIdentifiers([]byte(memo)); actual != "E1" || !strings.HasPrefix(memo, MemoPrefix) {
+		if actual := FindEndToEndID([]byte(memo)); actual != "E1" || !strings.HasPrefix(memo, MemoPrefix) {
 			t.Errorf("%s: expected MemoPrefix and the EndToEndId E1, actual %q", memo, actual)
 		}
 	}

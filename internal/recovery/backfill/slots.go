@@ -90,7 +90,7 @@ func (s *Service) confirmSlots(ctx context.Context, holders []protocol.MemberInd
 	return slotsConfirmed
 }
 
-// confirmRange shortens disputed from its end, page by page, while the holders confirm the stored slots.
+// confirmRange shortens disputed from its end, page by page, while the holders agree on its slots, which replace the stored ones.
 func (s *Service) confirmRange(ctx context.Context, disputed statestore.Gap) error {
 	holders := s.findHolders(ctx, disputed)
 	for s.countMembers(holders) > 1 && disputed.FirstPosition < disputed.EndPosition {
@@ -101,8 +101,8 @@ func (s *Service) confirmRange(ctx context.Context, disputed statestore.Gap) err
 			return nil
 		}
 		var err error
-		if disputed, err = s.State.ConfirmSlots(disputed, request.FirstPosition, page.Entries); errors.Is(err, statestore.ErrSlotMismatch) {
-			s.Logger.Warn("other members refute a disputed time; restore a backup from before the backfill to replace it", "error", err)
+		if disputed, err = s.State.ConfirmSlots(disputed, request.FirstPosition, page.Entries); errors.Is(err, statestore.ErrInvalidConfirmation) {
+			s.Logger.Warn("the holders of a disputed range agree on a time outside it", "error", err)
 			return nil
 		} else if err != nil {
 			return err

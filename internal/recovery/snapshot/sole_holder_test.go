@@ -70,7 +70,13 @@ func TestTimesOfASoleHolderAreBoundedAndDisputedUntilConfirmed(t *testing.T) {
 				})
 				page, err = cluster.restartNode(joiner).State.ReadStatement(statestore.StatementQuery{Account: []byte("usd"), AcceptsDisputedTimes: true})
 				require.NoError(t, err)
-				require.Equal(t, !test.hasGap && test.slot != trueSlot, page.HasDisputedTimes, "only a stored false time stays disputed")
+				require.False(t, page.HasDisputedTimes)
+				expected, err := signers[1].State.ReadEntries(0, int(page.Head.Checkpoint.LedgerSize))
+				require.NoError(t, err)
+				require.NotEmpty(t, page.Lines)
+				for _, line := range page.Lines {
+					require.Equal(t, expected[line.Entry.Position].Slot, line.Entry.Slot, "position %d", line.Entry.Position)
+				}
 			})
 		})
 	}

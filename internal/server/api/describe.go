@@ -122,7 +122,8 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 		description.Reason, description.ReasonDetail = "AB03", "the expiry passed before the operation had a position"
 		description.MarkerPosition = state.Marker.GetPosition()
 	default:
-		description.Position, description.Time = new(state.Position), s.Network.GetSlotTime(state.Slot)
+		slot, err := s.Store.CheckSlot(state.Position, state.Slot)
+		description.Position, description.Time, description.IsTimeDisputed = new(state.Position), s.Network.GetSlotTime(slot), err != nil
 		if state.Outcome.IsRejection() {
 			description.Reason, description.ReasonDetail = state.Outcome.GetReason()
 		}

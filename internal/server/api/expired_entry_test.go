@@ -8,6 +8,8 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestAnotherMembersNodeRecordsAnExpiryWhileTheDebtorIsDown(t *testing.T) {
@@ -70,4 +72,37 @@ func TestNodeWithoutOldHistoryPaysOnlyIDsDatedAfterIt(t *testing.T) {
 	require.Nil(t, s.submitBatch(s.creditor, relayed).Error)
 	s.finalizeUntilLookup("200 final", own, s.debtor)
 	s.finalizeUntilLookup("200 final", relayed, s.creditor)
+}
+
+func TestLinkedOperationsAreListedAsExpiredAndPending(t *testing.T) {
+	t.Run("version 3", func(t *testing.T) { checkLinkedListings(t, newVersion3Scenario(t)) })
+	t.Run("version 4", func(t *testing.T) { checkLinkedListings(t, newIDScenario(t)) })
+}
+
+func checkLinkedListings(t *testing.T, s *idScenario) {
+	listTypes := func(node *apitest.Node, status client.Status, kind protocol.OperationKind) (types []string) {
+		page, err := node.Client.ListTransfers(t.Context(), client.TransferQuery{Status: status, Type: kind.String()})
+		require.NoError(t, err)
+		for _, row := range page.Transfers {
+			require.Equal(t, status, row.Status)
+			types = append(types, row.Type)
+		}
+		return types
+	}
+	transfer := newScenarioTransfer(1, 500)
+	paid := s.commitOperation(transfer)
+	original := must(paid.Operation.GetOriginal(paid.Position))
+	s.commitExpiry(newScenarioTransfer(2, 500))
+	expiredReturn := protocoltest.NewLinked(3, protocol.KindReturn, original, nil)
+	expiredReturn.Amount = 100
+	s.commitExpiry(expiredReturn)
+	s.commitExpiry(protocoltest.NewLinked(4, protocol.KindRecall, original, nil))
+	require.Equal(t, []string{"return"}, listTypes(s.creditor, client.StatusExpired, protocol.KindReturn))
+	require.Equal(t, []string{"recall"}, listTypes(s.debtor, client.StatusExpired, protocol.KindRecall))
+	require.Equal(t, []string{"transfer"}, listTypes(s.debtor, client.StatusExpired, protocol.KindTransfer))
+
+	request, _ := newLinkedRequest(5, transfer, "amount", "1.00", "reason", "FOCR")
+	s.requireResponse("202 pending", s.creditor, "/v1/returns", request)
+	require.Equal(t, []string{"return"}, listTypes(s.creditor, client.StatusPending, protocol.KindReturn))
+	require.Empty(t, listTypes(s.creditor, client.StatusPending, protocol.KindTransfer))
 }

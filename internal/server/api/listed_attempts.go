@@ -16,7 +16,8 @@ import (
 type idStates map[protocol.OperationKey]outbox.State
 
 // resolveRow returns the row of a listing or search for entry, which is one of the member's history. An unpaid entry
-// before protocol version 4 has none if another attempt followed it.
+// before protocol version 4 has none if another attempt followed it. For another member's ID, only the attempts in the
+// member's history count, because a node need not hold the others.
 func (s *server) resolveRow(entry ledger.Entry, cache idStates) (row outbox.State, hasRow bool, err error) {
 	row = outbox.NewEventState(entry)
 	key := row.Operation.GetKey()
@@ -27,10 +28,9 @@ func (s *server) resolveRow(entry ledger.Entry, cache idStates) (row outbox.Stat
 	if !isCached {
 		current, err = s.findState(key)
 	}
-	// A node may lack later entries of another member's ID, and know at most their positions. Outside its gaps, the member's history has all that pay the member.
 	if isHistoryPruned(err) && key.Member != s.Self && !s.hasGapAfter(entry.Position) {
-		resolution, err := s.Store.ResolveID(key)
-		return row, err == nil && resolution.GetDecidingEntry().ConvertToPredecessor() == entry.ConvertToPredecessor(), err
+		hasRow, err = s.Store.IsDecidingOwnEntry(entry)
+		return row, hasRow, err
 	}
 	if errors.Is(err, outbox.ErrNotCurrent) && s.isRemoved() {
 		current, _, err = s.findStateAtRemoval(key)
@@ -39,7 +39,14 @@ func (s *server) resolveRow(entry ledger.Entry, cache idStates) (row outbox.Stat
 		return row, false, err
 	}
 	cache[key] = current
-	return current, current.Status == row.Status && current.Position == row.Position && current.Marker == row.Marker, nil
+	hasRow = current.Status == row.Status && current.Position == row.Position && current.Marker == row.Marker
+	isMarker := current.Status == outbox.StatusExpired && !current.HasPosition()
+	isOwnAttempt := current.Operation != nil && !isMarker && current.Outcome != protocol.OutcomeCancelled && memberhistory.IsParty(s.Self, current.Operation)
+	if hasRow || key.Member == s.Self || isOwnAttempt {
+		return current, hasRow, nil
+	}
+	hasRow, err = s.Store.IsDecidingOwnEntry(entry)
+	return row, hasRow, err
 }
 
 // findStateAtRemoval returns the last attempt of key that has an entry or an expiry marker. At a removed member it replaces

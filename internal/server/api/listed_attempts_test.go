@@ -50,7 +50,8 @@ func TestListingsAndSearchShowOnlyTheLatestAttempt(t *testing.T) {
 	rejection = s.commitOperation(newFollowingAttempt(transfer, rejection))
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)
 	marker := s.commitExpiry(newFollowingAttempt(transfer, rejection))
-	s.requireViews("[] [] [expired]", transfer, s.debtor, s.creditor)
+	s.requireViews("[] [] [expired]", transfer, s.debtor)
+	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.creditor)
 	transfer.Amount = 1
 	s.commitOperation(newFollowingAttempt(transfer, marker))
 	s.requireViews("[final] [] [final]", transfer, s.debtor, s.creditor)
@@ -94,17 +95,31 @@ func TestPrunedNodeStillListsItsRejections(t *testing.T) {
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.debtor, s.creditor)
 }
 
-func TestPrunedCreditorListsNoRejectionThatALaterAttemptFollows(t *testing.T) {
+func TestCreditorListsTheSameAttemptsWithAnyRetention(t *testing.T) {
 	s, expired, redirected := newVersion3Scenario(t), newScenarioTransfer(1, uncoveredAmount), newScenarioTransfer(2, uncoveredAmount)
 	s.commitExpiry(newFollowingAttempt(expired, s.commitOperation(expired)))
-	retry := newFollowingAttempt(redirected, s.commitOperation(redirected))
+	retry := newFollowingAttempt(redirected, s.commitOperation(newFollowingAttempt(redirected, s.commitOperation(redirected))))
 	retry.Creditor, retry.Amount = 0, 1
 	s.commitOperation(retry)
-	s.PruneHistory(s.creditor)
-	for _, transfer := range []protocol.Operation{expired, redirected} {
-		require.Contains(t, s.sendRequest(s.creditor, getOperationPath(transfer), nil).summary, "410")
-		s.requireViews("[] [] []", transfer, s.creditor)
+	requireRows := func() {
+		t.Helper()
+		for _, transfer := range []protocol.Operation{expired, redirected} {
+			s.requireViews("[rejected rejected] [rejected rejected] [rejected]", transfer, s.creditor)
+		}
+		rows := must(s.creditor.Client.ListTransfers(t.Context(), client.TransferQuery{})).Transfers
+		require.Equal(t, []any{uint64(3), "", uint64(0), ""}, []any{*rows[0].Position, rows[0].RetryID, *rows[1].Position, rows[1].RetryID})
 	}
+	s.requireViews("[final] [] [final]", redirected, s.debtor)
+	requireRows()
+	s.PruneHistory(s.creditor)
+	require.Contains(t, s.sendRequest(s.creditor, getOperationPath(redirected), nil).summary, "410")
+	requireRows()
+	s.StopNode(s.creditor)
+	s.DeleteState(s.creditor)
+	s.PassDuplicateWindow()
+	s.StartFromSnapshot(s.creditor)
+	s.FillGaps(s.creditor)
+	requireRows()
 }
 
 func TestListingRefusesACursorBeyondTheLedger(t *testing.T) {
@@ -181,12 +196,12 @@ func TestRemovedMemberListsItsIncomingRejections(t *testing.T) {
 	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.creditor)
 }
 
-func TestRemovedMemberListsNoRejectionWhoseRetryExpired(t *testing.T) {
+func TestRemovedMemberListsARejectionWhoseRetryExpired(t *testing.T) {
 	t.Parallel()
 	s, transfer := newRemovalScenario(t), newScenarioTransfer(1, uncoveredAmount)
 	s.commitExpiry(newFollowingAttempt(transfer, s.commitOperation(transfer)))
 	s.removeCreditor()
-	s.requireViews("[] [] [expired]", transfer, s.creditor)
+	s.requireViews("[rejected] [rejected] [rejected]", transfer, s.creditor)
 }
 
 func TestRemovedMemberListsARejectionThatFollowsAnExpiry(t *testing.T) {
@@ -214,6 +229,9 @@ func TestRemovalOfTheCreditorDoesNotChangeItsListingByID(t *testing.T) {
 		for index, expected := range []string{"[rejected]", "[expired]", "[expired]", "[rejected]", "[]"} {
 			id := transfers[index].ID.String()
 			require.Equal(t, expected, fmt.Sprint(listStatuses(s.creditor, "/v1/transfers?id="+id)), "listing of transfer %d", index)
+			if index == 2 { // The search has the attempt in the creditor's history.
+				expected = "[rejected]"
+			}
 			require.Equal(t, expected, fmt.Sprint(listStatuses(s.creditor, "/v1/transfers/search?debtor=member-001&reference="+id)), "search for transfer %d", index)
 		}
 	}

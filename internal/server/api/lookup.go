@@ -110,6 +110,9 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 	}
 	s.waitForDecision(request.Context(), state, options)
 	if isMessage {
+		if _, err := s.Store.CheckSlot(state.Position, state.Slot); err != nil && state.HasPosition() { // Only JSON can mark a disputed time.
+			return err
+		}
 		return s.writeTransferMessage(writer, request, state, options)
 	}
 	operation, err := s.describeCurrentState(state, options.omitMemos)

@@ -90,7 +90,8 @@ func TestChainsOfVersion3BecomePermanentAtTheActivation(t *testing.T) {
 		s.requireResponse("422 retry_of", s.debtor, "/v1/transfers", convertToTransferRequest(retry))
 	}
 	s.requireResponse("200 final", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
-	s.requireViews("[final rejected] [rejected] [final]", paid, s.debtor, s.creditor)
+	s.requireViews("[final rejected] [rejected] [final]", paid, s.debtor)
+	s.requireViews("[final rejected rejected] [rejected rejected] [final]", paid, s.creditor)
 	for _, entry := range must(s.archive.Client.ReadLedger(t.Context(), client.LedgerQuery{})).Entries {
 		require.Empty(t, entry.RetryID, "an entry of version 3 may not be its ID's outcome")
 	}

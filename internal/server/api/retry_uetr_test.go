@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -25,5 +26,24 @@ func TestRetryIsFoundAndBookedUnderItsUETR(t *testing.T) {
 		for _, path := range []string{"/v1/transfers/" + remitter + "/" + retry.ID + "?format=pacs.008", "/v1/accounts/" + party.Member + "/usd/statement?format=camt.053"} {
 			require.Contains(t, string(sendRequest(party, "GET", path, "").body), "<UETR>"+uetr+"</UETR>", path)
 		}
+	}
+}
+
+func TestSearchByIDFindsRetriesWithoutAUETR(t *testing.T) {
+	s, first := newIDScenario(t), newScenarioTransfer(1, uncoveredAmount)
+	s.commitOperation(first)
+	misdirected := first
+	misdirected.ID, misdirected.Creditor = protocol.DeriveRetryID(first.ID), archiveMember
+	s.commitOperation(misdirected)
+	paid, path := first, "/v1/transfers/search?reference="+first.ID.String()
+	paid.ID, paid.Amount = protocol.DeriveRetryID(misdirected.ID), 500
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
+	require.Equal(t, []string{"pending", "rejected", "rejected"}, listStatuses(s.debtor, path))
+	s.finalizeUntilLookup("200 final", paid, s.debtor)
+	s.PassDuplicateWindow()
+	s.PruneHistory(s.creditor)
+	for _, limit := range []string{"&limit=1", "&limit=10"} {
+		require.Equal(t, []string{"final", "rejected", "rejected"}, listStatuses(s.debtor, path+limit))
+		require.Equal(t, []string{"final", "rejected"}, listStatuses(s.creditor, path+limit))
 	}
 }

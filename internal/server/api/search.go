@@ -23,7 +23,7 @@ import (
 )
 
 // referenceSchemeVersion must rise with every change to the result of listReferences.
-const referenceSchemeVersion = "4"
+const referenceSchemeVersion = "5"
 
 // NewReferenceFactory returns the statestore.Config.NewReferences that searches need. A change of memoKeys
 // rebuilds the index, since a new key can open memos that were unreadable.
@@ -42,36 +42,31 @@ func NewReferenceFactory(self protocol.MemberIndex, memoKeys [][32]byte) func(*p
 	}
 }
 
-// listReferences gives an expiry marker or a cancellation the references of its attempt, and a retry its payment's UETR.
+// listReferences gives an expiry marker or a cancellation the references of its attempt.
 func listReferences(index duplicatecheck.Index, entry ledger.Entry, mayPredateVersion4 bool) []string {
 	operation := entry.Operation
 	references, attempt := []string{formatIDReference(operation.ID)}, cmp.Or(operation.DecodeExpiredAttempt(), operation.GetAttempt())
 	plaintext := index.OpenISOMemo(attempt)
-	endToEndID, uetr := readMemoReferences(plaintext)
-	if endToEndID != "" {
+	if endToEndID := readMemoReference(plaintext); endToEndID != "" {
 		references = append(references, endToEndID)
-	}
-	if id, isID := parseIDReference(uetr); isID && id != attempt.ID && formatIDReference(id) != endToEndID && protocol.IsInRetryChain(id, attempt.ID) {
-		references = append(references, formatIDReference(id))
 	}
 	return append(references, index.ListKeys(entry, plaintext, mayPredateVersion4)...)
 }
 
-// readMemoReferences returns the normalized EndToEndId and the UETR in plaintext, or "".
-func readMemoReferences(plaintext []byte) (endToEndID, uetr string) {
+// readMemoReference returns the normalized EndToEndId in plaintext, or "".
+func readMemoReference(plaintext []byte) string {
 	if plaintext == nil {
-		return "", ""
+		return ""
 	}
-	endToEndID, uetr = iso20022.FindIdentifiers(plaintext)
-	if endToEndID = normalizeReference(endToEndID); endToEndID == iso20022.NotProvided {
-		endToEndID = ""
+	endToEndID := normalizeReference(iso20022.FindEndToEndID(plaintext))
+	if endToEndID == iso20022.NotProvided {
+		return ""
 	}
-	return endToEndID, uetr
+	return endToEndID
 }
 
 func readEndToEndReference(keyring *memo.Keyring, operation *protocol.Operation) string {
-	endToEndID, _ := readMemoReferences(duplicatecheck.Index{Keyring: keyring}.OpenISOMemo(operation))
-	return endToEndID
+	return readMemoReference(duplicatecheck.Index{Keyring: keyring}.OpenISOMemo(operation))
 }
 
 // formatIDReference starts with a byte that no UTF-8 text has.
@@ -83,6 +78,22 @@ func normalizeReference(text string) string {
 		return formatIDReference(id)
 	}
 	return strings.ToUpper(strings.TrimSpace(text))
+}
+
+// listSearchKeys returns the normalized reference and, if it is an ID, those of its retries. The index cannot give a
+// retry the key of its first ID, because protocol.DeriveRetryID is one-way.
+func (s *server) listSearchKeys(query client.SearchQuery, debtor protocol.MemberIndex) []string {
+	keys := []string{normalizeReference(query.Reference)}
+	id, mayHaveRetries := parseIDReference(query.Reference)
+	if mayHaveRetries && query.Debtor != "" { // A message with returns searches for thousands of paid IDs.
+		resolution, err := s.Store.ResolveID(protocol.OperationKey{Member: debtor, ID: id})
+		mayHaveRetries = err != nil || !resolution.IsApplied() || resolution.Entry.Outcome == protocol.OutcomeReserved
+	}
+	for mayHaveRetries && len(keys) <= protocol.MaxRetryCount {
+		id = protocol.DeriveRetryID(id)
+		keys = append(keys, formatIDReference(id))
+	}
+	return keys
 }
 
 func parseIDReference(text string) (protocol.OperationID, bool) {
@@ -149,8 +160,8 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 	if err != nil {
 		return page, err
 	}
-	reference := normalizeReference(query.Reference)
-	found, err := s.Store.FindByReference(reference, statestore.PageQuery{Cursor: cursor, IsDescending: true, Limit: query.Limit})
+	keys := s.listSearchKeys(query, debtor)
+	found, err := s.Store.FindByReference(statestore.PageQuery{Cursor: cursor, IsDescending: true, Limit: query.Limit}, keys...)
 	if err != nil {
 		return page, err
 	}
@@ -163,7 +174,7 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		unindexed = nil
 	}
 	for _, entry := range found.Entries {
-		isMarkerID := entry.Operation.Kind == protocol.KindExpiryMarker && reference == formatIDReference(entry.Operation.ID)
+		isMarkerID := entry.Operation.Kind == protocol.KindExpiryMarker && slices.Contains(keys, formatIDReference(entry.Operation.ID))
 		if isMarkerID || (query.Debtor != "" && entry.Operation.Member != debtor) {
 			continue
 		}
@@ -171,8 +182,6 @@ func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, c
 		if err != nil {
 			return page, err
 		}
-		// A creditor's history lacks the marker of an expired retry.
-		hasRow = hasRow || (entry.Operation.Member != s.Self && row.Status == outbox.StatusExpired && row.Operation.GetPredecessor() == entry.ConvertToPredecessor())
 		if isUnpaid := entry.Outcome.IsRejection() || row.Status == outbox.StatusExpired; hasRow && (!isUnpaid || !listedKeys[row.Operation.GetKey()]) {
 			states, listedKeys[row.Operation.GetKey()] = append(states, row), true
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
-	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
@@ -112,8 +111,7 @@ func (s *server) findUnindexedStates(reference string, debtor protocol.MemberInd
 			continue
 		}
 		// A later attempt of an expired ID can have another EndToEndId.
-		endToEndID, uetr := readMemoReferences(duplicatecheck.Index{Keyring: s.Keyring}.OpenISOMemo(state.Operation))
-		if (isID && id == statedID) || endToEndID == reference || (isInChain && normalizeReference(uetr) == reference) {
+		if isInChain || readEndToEndReference(s.Keyring, state.Operation) == reference {
 			states = append(states, state)
 		}
 	}

@@ -141,7 +141,7 @@ func (l *transferListing) parseQuery(query *queryParser) func() error {
 	return read
 }
 
-// parseType selects linked operations instead of transfers. Only the history has an index of them.
+// parseType selects linked operations instead of transfers.
 func (l *transferListing) parseType(query *queryParser) {
 	name := query.Get("type")
 	if name == "" || name == protocol.KindTransfer.String() {
@@ -151,8 +151,8 @@ func (l *transferListing) parseType(query *queryParser) {
 		func(kind protocol.OperationKind) bool { return kind.String() != name })
 	if len(l.filter.Kinds) == 0 {
 		query.rejectParameter("type", "transfer, return, recall or recall_refusal")
-	} else if query.Get("id") != "" || (query.Get("status") != "" && l.filter.Status == 0) {
-		query.rejectParameter("type", "transfer in a query with an id, or with a status other than final and rejected")
+	} else if query.Get("id") != "" || client.Status(query.Get("status")) == client.StatusReserved {
+		query.rejectParameter("type", "transfer in a query with an id, or with the status reserved")
 	}
 }
 
@@ -162,6 +162,11 @@ func (l *transferListing) isSelected(debtor, creditor protocol.MemberIndex) bool
 		direction, counterparty = memberhistory.DirectionOutgoing, creditor
 	}
 	return cmp.Or(l.filter.Direction, direction) == direction && (l.filter.Counterparty == nil || *l.filter.Counterparty == counterparty)
+}
+
+func (l *transferListing) isAttemptSelected(attempt *protocol.Operation) bool {
+	hasKind := slices.Contains(l.filter.Kinds, attempt.Kind) || (len(l.filter.Kinds) == 0 && attempt.Kind == protocol.KindTransfer)
+	return hasKind && l.isSelected(attempt.Member, attempt.Creditor)
 }
 
 func (l *transferListing) isFull() bool {
@@ -274,8 +279,8 @@ func (l *transferListing) examineReservation(reservation ledger.Reservation) err
 
 // readPending reads this node's outbox, by ID.
 func (l *transferListing) readPending() (err error) {
-	transfers := slices.DeleteFunc(l.Submissions.ListPendingTransfers(), func(transfer *protocol.Operation) bool {
-		return !l.isSelected(transfer.Member, transfer.Creditor) || (l.cursorID != nil && bytes.Compare(transfer.ID[:], l.cursorID[:]) < 0)
+	transfers := slices.DeleteFunc(l.Submissions.ListPendingOperations(), func(transfer *protocol.Operation) bool {
+		return !l.isAttemptSelected(transfer) || (l.cursorID != nil && bytes.Compare(transfer.ID[:], l.cursorID[:]) < 0)
 	})
 	slices.SortFunc(transfers, func(left, right *protocol.Operation) int { return bytes.Compare(left.ID[:], right.ID[:]) })
 	for _, transfer := range transfers {
@@ -299,7 +304,7 @@ func (l *transferListing) readExpired() error {
 		}
 	}
 	// A full page still reads one entry, to learn its cursor.
-	page, err := l.Store.ListEntries(memberhistory.Filter{Status: memberhistory.StatusExpired},
+	page, err := l.Store.ListEntries(memberhistory.Filter{Kinds: l.filter.Kinds, Status: memberhistory.StatusExpired},
 		statestore.PageQuery{Cursor: l.markerCursor, IsDescending: true, Limit: max(1, l.limit-len(l.states))})
 	if page.NextCursor != nil {
 		l.nextCursor = markerCursorPrefix + strconv.FormatUint(*page.NextCursor, 10)
@@ -363,7 +368,7 @@ func (l *transferListing) examineLocalExpiry(expired outbox.State) error {
 // examineAttempt adds attempt if it is the latest of its ID, and the state of a look-up satisfies isListed.
 func (l *transferListing) examineAttempt(attempt *protocol.Operation, isListed func(outbox.State) bool) error {
 	l.examinedCount++
-	if attempt.Kind != protocol.KindTransfer || !l.isSelected(attempt.Member, attempt.Creditor) {
+	if !l.isAttemptSelected(attempt) {
 		return nil
 	}
 	state, isFound, err := l.Submissions.GetState(attempt.GetKey())

@@ -18,9 +18,11 @@ import (
 // The keys of the archive. Numbers in keys are big-endian.
 const (
 	certificateKeyPrefix = 'c' // Ledger size -> the finalization that ended a pruning step.
+	correctedEndKey      = 'e' // The position after the last one with a corrected slot.
 	operationKeyPrefix   = 'k' // Member and ID -> unknownPosition. Disk format 1 also wrote positions.
 	merkleKeyPrefix      = 'm' // Index in the tlog layout -> hash.
 	slotKeyPrefix        = 's' // Slot -> the position of its first own entry.
+	correctionKeyPrefix  = 't' // Position -> the slot that replaces the one in the member history.
 
 	unknownPosition = uint64(math.MaxUint64)
 )

@@ -18,8 +18,8 @@ import (
 // disputedTimesFileName lists the former gaps in which the member has an entry whose slot is unconfirmed.
 const disputedTimesFileName = "disputed-times"
 
-// ErrSlotMismatch reports a stored slot that a confirmation does not support.
-var ErrSlotMismatch = errors.New("a stored slot differs from the confirmed one")
+// ErrInvalidConfirmation reports a confirmation that lacks an entry of the member, or has a slot outside the disputed range.
+var ErrInvalidConfirmation = errors.New("invalid confirmation of slots")
 
 // GetDisputedRanges returns the ranges in which the time of an entry of the member may be wrong. The caller must not modify them.
 func (s *Store) GetDisputedRanges() []Gap { return *s.disputedRanges.Load() }
@@ -31,7 +31,7 @@ func (s *Store) loadDisputedRanges() error {
 	if s.disputedRanges.Store(&ranges); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	return err
+	return errors.Join(err, s.loadCorrectedEnd())
 }
 
 // FillGapWithDisputedSlots is FillGap for a page whose slots are unconfirmed. Its true first slot is at most maxFirstSlot.
@@ -41,18 +41,23 @@ func (s *Store) FillGapWithDisputedSlots(page ProvenPage, certificate *protocol.
 }
 
 // ConfirmSlots durably ends disputed, one of GetDisputedRanges, at firstPosition, and returns the rest, which is empty if it has
-// no entry of the member. confirmed is in ledger order and has true slots. If it lacks one of the member's entries from
-// firstPosition on, or has another slot for it, the result is ErrSlotMismatch. Only the goroutine of FillGap may call it.
+// no entry of the member. confirmed is in ledger order and has true slots. They replace the stored ones of the member's entries
+// from firstPosition on. It can return ErrInvalidConfirmation. Only the goroutine of FillGap may call it.
 func (s *Store) ConfirmSlots(disputed Gap, firstPosition uint64, confirmed []ledger.Entry) (Gap, error) {
 	stored, err := s.history.ReadEntries(firstPosition, disputed.EndPosition, math.MaxInt)
 	if err != nil {
 		return disputed, err
 	}
-	for _, entry := range stored {
+	slots := make([]protocol.Slot, len(stored))
+	for storedIndex, entry := range stored {
 		index, isFound := slices.BinarySearchFunc(confirmed, entry, func(left, right ledger.Entry) int { return cmp.Compare(left.Position, right.Position) })
-		if !isFound || confirmed[index].Slot != entry.Slot {
-			return disputed, fmt.Errorf("%w: position %d has slot %d", ErrSlotMismatch, entry.Position, entry.Slot)
+		if !isFound || confirmed[index].Slot < disputed.FirstSlot || confirmed[index].Slot >= disputed.EndSlot {
+			return disputed, fmt.Errorf("%w: position %d has no slot in [%d, %d)", ErrInvalidConfirmation, entry.Position, disputed.FirstSlot, disputed.EndSlot)
 		}
+		slots[storedIndex] = confirmed[index].Slot
+	}
+	if err := s.replaceSlots(stored, slots); err != nil {
+		return disputed, err
 	}
 	earlier, err := s.history.ReadEntries(disputed.FirstPosition, firstPosition, 1)
 	if err != nil {
@@ -66,10 +71,20 @@ func (s *Store) ConfirmSlots(disputed Gap, firstPosition uint64, confirmed []led
 	return disputed, s.writeDisputedRanges(append(ranges, disputed))
 }
 
+// CheckSlot returns the slot of the entry at position, which was read with slot and may have been corrected since.
+// The error is a PrunedError if that slot is disputed.
+func (s *Store) CheckSlot(position uint64, slot protocol.Slot) (protocol.Slot, error) {
+	for _, disputed := range s.GetDisputedRanges() {
+		if disputed.FirstPosition <= position && position < disputed.EndPosition {
+			return slot, disputed.newError()
+		}
+	}
+	return s.readCorrectedSlot(position, slot)
+}
+
 func (s *Store) isDisputed(entry ledger.Entry) bool {
-	return slices.ContainsFunc(s.GetDisputedRanges(), func(disputed Gap) bool {
-		return disputed.FirstPosition <= entry.Position && entry.Position < disputed.EndPosition
-	})
+	_, err := s.CheckSlot(entry.Position, entry.Slot)
+	return err != nil
 }
 
 // addDisputedRange durably marks gap up to the member's last entry of protocol version 1 among entries, if gap has one.

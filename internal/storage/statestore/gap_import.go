@@ -19,7 +19,7 @@ const importedPageEntryCount = 1 << 16
 
 // FillGapsFrom fills the parts of the gaps in which source has the member's entries, latest entries first. source is a
 // trusted, disposable store of the same member and ledger. Nothing else may use either. It can return ErrNeedsReopen.
-// It also confirms the disputed slots that source shares.
+// It also replaces disputed slots by those of source.
 func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 	if err := errors.Join(s.confirmSlotsFrom(source), s.splitGapsForImport(source)); err != nil {
 		return err
@@ -64,7 +64,7 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 	return nil
 }
 
-// confirmSlotsFrom shortens each disputed range as far as source has the same slots and does not dispute them.
+// confirmSlotsFrom shortens each disputed range as far as source has its slots and does not dispute them.
 func (s *Store) confirmSlotsFrom(source *Store) error {
 	for _, disputed := range s.GetDisputedRanges() {
 		for covered, isHeld := findCoveredGapEnd(source, disputed); isHeld; covered, isHeld = findCoveredGapEnd(source, disputed) {
@@ -72,7 +72,7 @@ func (s *Store) confirmSlotsFrom(source *Store) error {
 			if err == nil {
 				disputed, err = s.ConfirmSlots(disputed, covered.FirstPosition, slices.DeleteFunc(entries, source.isDisputed))
 			}
-			if errors.Is(err, ErrSlotMismatch) {
+			if errors.Is(err, ErrInvalidConfirmation) {
 				break
 			} else if err != nil {
 				return err
@@ -168,6 +168,11 @@ func (a *archive) importBatch(database *pebbledb.DB, iterator *pebbledb.Iterator
 		key, value := bytes.Clone(iterator.Key()), iterator.Value()
 		storedPosition, isStored := uint64(0), false
 		if key[0] == slotKeyPrefix {
+			// Outside the gaps, a disputed slot of the source must not enter the index.
+			position := readPosition(codec.NewReader(value))
+			if !slices.ContainsFunc(a.store.GetCoverage().Gaps, func(gap Gap) bool { return gap.FirstPosition <= position && position < gap.EndPosition }) {
+				continue
+			}
 			storedPosition, isStored, err = readFirstValue(a, key, nil, readPosition)
 		}
 		if !isStored || readPosition(codec.NewReader(value)) < storedPosition {

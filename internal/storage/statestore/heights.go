@@ -71,9 +71,15 @@ func (s *Store) searchHeights(low, high uint64, isReached func(heightEntry) bool
 func (s *Store) findFirstPosition(head Head, slot protocol.Slot) (uint64, error) {
 	return readCovered(s, func(coverage *Coverage) (uint64, error) {
 		if coverage.BaseHeight > 0 && slot <= coverage.BaseSlot {
+			disputedRanges := s.GetDisputedRanges()
 			position, isFound, err := s.archive.findFirstPosition(slot)
 			if !isFound {
 				position = coverage.FirstPosition
+			}
+			for _, disputed := range disputedRanges { // Their slots need not ascend with their positions.
+				if slot <= disputed.FirstSlot {
+					position = min(position, disputed.FirstPosition)
+				}
 			}
 			return position, err
 		}

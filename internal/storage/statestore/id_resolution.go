@@ -71,6 +71,25 @@ func (s *Store) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error
 	return resolution, nil
 }
 
+// IsDecidingOwnEntry reports whether unpaid, an entry of the member's history, decides its ID among the entries in that
+// history. Unlike that of ResolveID, the result does not depend on the store's retention.
+func (s *Store) IsDecidingOwnEntry(unpaid ledger.Entry) (bool, error) {
+	resolution := ledger.IDResolution{Key: unpaid.Operation.GetKey()}
+	for end := s.GetHead().Checkpoint.LedgerSize; ; {
+		entry, isFound, err := s.history.FindEntry(resolution.Key, end)
+		if err != nil || !isFound {
+			return err == nil && resolution.Entry.ConvertToPredecessor() == unpaid.ConvertToPredecessor(), err
+		}
+		if entry.Position > unpaid.Position && unpaid.Outcome.IsRejection() {
+			return false, nil
+		}
+		if err := s.addEntries(&resolution, []ledger.Entry{entry}); err != nil {
+			return false, err
+		}
+		end = entry.Position
+	}
+}
+
 // IsVersion4Entry reports whether protocol version 4 or a later one executed the committed entry at position.
 func (s *Store) IsVersion4Entry(position uint64) bool {
 	transitions := s.GetTransitions()

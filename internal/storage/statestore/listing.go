@@ -37,10 +37,10 @@ func (s *Store) ListOutcomes(filter memberhistory.Filter, query PageQuery) (Entr
 	return s.readEntryPage(query, func(page memberhistory.Page) ([]ledger.Entry, error) { return s.history.ListOutcomes(filter, page) })
 }
 
-// FindByReference returns a page of the member's own entries for which Config.NewReferences gives reference.
-func (s *Store) FindByReference(reference string, query PageQuery) (EntryPage, error) {
+// FindByReference returns a page of the member's own entries for which Config.NewReferences gives any of references.
+func (s *Store) FindByReference(query PageQuery, references ...string) (EntryPage, error) {
 	return s.readEntryPage(query, func(page memberhistory.Page) ([]ledger.Entry, error) {
-		return s.history.FindByReference(reference, page)
+		return s.history.FindByReference(page, references...)
 	})
 }
 

@@ -81,7 +81,7 @@ func TestReferencesThatAreDefinedLaterFindPrunedEntries(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	for _, entry := range ownEntries {
-		page, err := store.FindByReference(entry.Operation.Hash.String(), PageQuery{})
+		page, err := store.FindByReference(PageQuery{}, entry.Operation.Hash.String())
 		require.NoError(t, err)
 		requireEqualEntries(t, []ledger.Entry{entry}, page.Entries)
 	}

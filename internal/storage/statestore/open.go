@@ -141,6 +141,7 @@ func (s *Store) openFiles() (err error) {
 	}
 	historyConfig := memberhistory.Config{
 		FS: fs, Directory: s.getPath(memberHistoryDirectory), Member: s.config.Self, References: references, MemtableElementCount: s.limits.historyMemtableElementCount,
+		CorrectSlot: s.readCorrectedSlot,
 	}
 	if err := s.repairHistory(historyConfig); err != nil {
 		return err

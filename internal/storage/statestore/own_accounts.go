@@ -21,11 +21,14 @@ func (s *Store) ListAccounts(firstName string, limit int) (accounts []ledger.Acc
 }
 
 // ReadOpeningBalances returns the balance before fromSlot of each account that ListAccounts returned with head,
-// or a PrunedError if the history has a gap since then. It reads one record per account.
+// or a PrunedError if the history has a gap since then, or disputed times around it. It reads one record per account.
 func (s *Store) ReadOpeningBalances(accounts []ledger.AccountChange, head Head, fromSlot protocol.Slot) ([]uint64, error) {
 	gaps := s.GetCoverage().Gaps
 	if _, err := findGapAfter(gaps, StatementQuery{FromSlot: fromSlot}); err != nil {
 		return nil, err
+	}
+	if disputed := s.findDisputedRange(StatementQuery{FromSlot: fromSlot, ToSlot: fromSlot}); disputed != nil && fromSlot > 0 {
+		return nil, disputed.newError()
 	}
 	from, err := s.findFirstPosition(head, fromSlot)
 	if err != nil {

@@ -109,6 +109,7 @@ type Store struct {
 	coverage          atomic.Pointer[Coverage]
 	coverageMutex     sync.Mutex // Serializes updateCoverage.
 	disputedRanges    atomic.Pointer[[]Gap]
+	correctedEnd      atomic.Uint64 // No entry from this position on has a corrected slot.
 	cachedGapBalances atomic.Pointer[gapBalances]
 	openingBalances   atomic.Pointer[map[string]uint64] // The result of readOwnOpeningBalances, or nil until it is needed.
 	captures          chan *Capture

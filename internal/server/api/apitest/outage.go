@@ -153,12 +153,21 @@ func newScanner[T any](values []T) func(func(T) error) error {
 }
 
 // FillGaps backfills the member history of node from the first node.
-func (l *Ledger) FillGaps(node *Node) {
+func (l *Ledger) FillGaps(node *Node) { l.fillGapsWith(node, node.store.FillGap) }
+
+// FillGapsWithDisputedSlots is FillGaps with pages whose slots no other member confirms.
+func (l *Ledger) FillGapsWithDisputedSlots(node *Node) {
+	l.fillGapsWith(node, func(page statestore.ProvenPage, certificate *protocol.Certificate) error {
+		return node.store.FillGapWithDisputedSlots(page, certificate, certificate.Checkpoint.Slot)
+	})
+}
+
+func (l *Ledger) fillGapsWith(node *Node, addPage func(statestore.ProvenPage, *protocol.Certificate) error) {
 	for gaps := node.store.GetCoverage().Gaps; len(gaps) > 0; gaps = node.store.GetCoverage().Gaps {
 		gap, head := gaps[len(gaps)-1], node.store.GetHead()
 		page, err := l.Nodes[0].store.ReadProvenPage(gap.FirstPosition, gap.EndPosition, head.Checkpoint.LedgerSize, 1<<20)
 		l.checkError(err)
-		l.checkError(node.store.FillGap(page, head.Certificate))
+		l.checkError(addPage(page, head.Certificate))
 	}
 }
 

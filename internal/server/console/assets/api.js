@@ -57,6 +57,7 @@
  * @property {string} [reason]
  * @property {string} [reason_detail]
  * @property {string} [retry_id]
+ * @property {boolean} [is_time_disputed]
  * @property {string} [label]
  * @property {Payment} [payment]
  * @property {boolean} [is_memo_unreadable]

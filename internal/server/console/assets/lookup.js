@@ -39,7 +39,7 @@ function listFields(operation) {
     ["From", joinParts([operation.debtor, operation.debit_account], " / ")],
     ["To", joinParts([operation.creditor, operation.credit_account], " / ")],
     [isTentative ? "Position (can change)" : "Position", operation.position?.toString()],
-    ["Ledger time", operation.time],
+    [operation.is_time_disputed ? "Ledger time (disputed)" : "Ledger time", operation.time],
     [isTentative ? "Reason (can change)" : "Reason", joinParts([operation.reason, operation.reason_detail], ": ")],
     ["Settle by", operation.settle_by],
     ["Retry ID", operation.retry_id && drawRetryLink(operation.debtor, operation.retry_id)],

@@ -99,7 +99,12 @@ const payments = createTable(
     return `transfers?${new URLSearchParams([...Object.entries(paging), ...filters])}`;
   },
   (/** @type {{transfers: Operation[], undetermined?: {debtor: string, id: string}[]}} */ page) => [
-    ...page.transfers.map((transfer) => [drawLink(transfer), formatTime(transfer.time), drawOutcome(transfer), ...listPaymentCells(transfer)]),
+    ...page.transfers.map((transfer) => [
+      drawLink(transfer),
+      formatTime(transfer.time) + (transfer.is_time_disputed ? " (disputed)" : ""),
+      drawOutcome(transfer),
+      ...listPaymentCells(transfer),
+    ]),
     ...(page.undetermined ?? []).map(({ debtor, id }) => [id, "", "undetermined", debtor, "", "", ""]),
   ],
 );

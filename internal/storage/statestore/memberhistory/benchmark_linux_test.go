@@ -62,7 +62,7 @@ func BenchmarkHistory(b *testing.B) {
 		"Counterparty": func(position uint64) (any, error) {
 			return history.ListEntries(Filter{Counterparty: new(protocol.MemberIndex(1 + position%400))}, newPage(position))
 		},
-		"Reference": func(position uint64) (any, error) { return history.FindByReference(fmt.Sprint(position), newPage(end)) },
+		"Reference": func(position uint64) (any, error) { return history.FindByReference(newPage(end), fmt.Sprint(position)) },
 		"ID": func(position uint64) (any, error) {
 			entry, _, err := history.FindEntry(new(protocoltest.NewTransfer(position&^1, 0, 0, 0, 0)).GetKey(), end)
 			return entry, err

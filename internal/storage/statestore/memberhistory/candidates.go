@@ -12,12 +12,8 @@ import (
 // The caller can usually dismiss an entry for less than the References.Extract that FindByReference spends on each.
 func (h *History) IterateCandidates(references []string, end uint64) iter.Seq2[ledger.Entry, error] {
 	return func(yield func(ledger.Entry, error) bool) {
-		keys := make([]uint64, len(references))
-		for index, reference := range references {
-			keys[index] = h.hashReference(reference)
-		}
 		// A page that ends before the history does would cost a second query of the index.
-		for stored, err := range h.iterateRecords(keys, Page{End: math.MaxUint64, IsDescending: true}) {
+		for stored, err := range h.iterateRecords(h.hashReferences(references), Page{End: math.MaxUint64, IsDescending: true}) {
 			if err != nil {
 				yield(ledger.Entry{}, err)
 				return

@@ -45,6 +45,8 @@ type Config struct {
 	Directory  string
 	Member     protocol.MemberIndex
 	References References
+	// CorrectSlot, unless nil, returns the true slot of the entry that the log has at position with slot.
+	CorrectSlot func(position uint64, slot protocol.Slot) (protocol.Slot, error)
 	// MemtableElementCount is that of keyindex.Config. Zero selects the default.
 	MemtableElementCount int
 }
@@ -127,7 +129,22 @@ func (h *History) readRecordWith(readPayload func(recordlog.Location) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	return h.decodeRecord(payload)
+	stored, err := h.decodeRecord(payload)
+	for index := 0; err == nil && index < len(stored.items); index++ {
+		current := &stored.items[index]
+		err = h.correctSlot(&current.Entry)
+		for lineIndex := range current.lines {
+			current.lines[lineIndex].Entry.Slot = current.Slot
+		}
+	}
+	return stored, err
+}
+
+func (h *History) correctSlot(entry *ledger.Entry) (err error) {
+	if h.config.CorrectSlot != nil {
+		entry.Slot, err = h.config.CorrectSlot(entry.Position, entry.Slot)
+	}
+	return err
 }
 
 func (h *History) decodeRecord(payload []byte) (*record, error) {

@@ -79,7 +79,7 @@ func compareRandomQueries(t *testing.T, random *rand.Rand, history *History, ent
 	}, actual)
 
 	reference := random.Uint64N(modulus)
-	actual, err = history.FindByReference(fmt.Sprint(reference), page)
+	actual, err = history.FindByReference(page, fmt.Sprint(reference))
 	require.NoError(t, err)
 	requirePage(t, entries, page, func(entry ledger.Entry) bool { return entry.Operation.Amount%modulus == reference }, actual)
 
@@ -142,7 +142,7 @@ func TestStoredIndexConfirmsNoReferenceWithoutTheSecret(t *testing.T) {
 		config.References.Secret = secret
 		history, err := Open(config) // Without StartIndexing, it has only the stored runs.
 		require.NoError(t, err)
-		found, err := history.FindByReference("3", Page{End: uint64(len(entries)), Limit: 1})
+		found, err := history.FindByReference(Page{End: uint64(len(entries)), Limit: 1}, "3")
 		require.NoError(t, err)
 		require.Equal(t, isConfirmed, len(found) > 0)
 		require.NoError(t, history.Close())

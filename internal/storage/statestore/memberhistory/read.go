@@ -179,11 +179,19 @@ func (h *History) ListEntries(filter Filter, page Page) ([]ledger.Entry, error) 
 	}, keys...)
 }
 
-// FindByReference returns a page of the entries for which References.Extract gives reference.
-func (h *History) FindByReference(reference string, page Page) ([]ledger.Entry, error) {
+// FindByReference returns a page of the entries for which References.Extract gives any of references.
+func (h *History) FindByReference(page Page, references ...string) ([]ledger.Entry, error) {
 	return h.readMatchingEntries(page, func(candidate item) bool {
-		return slices.Contains(h.config.References.listKeys(candidate.Entry), reference)
-	}, h.hashReference(reference))
+		return slices.ContainsFunc(h.config.References.listKeys(candidate.Entry), func(key string) bool { return slices.Contains(references, key) })
+	}, h.hashReferences(references)...)
+}
+
+func (h *History) hashReferences(references []string) []uint64 {
+	keys := make([]uint64, len(references))
+	for index, reference := range references {
+		keys[index] = h.hashReference(reference)
+	}
+	return keys
 }
 
 // FindEntry returns the latest entry with key before position end.

@@ -61,7 +61,8 @@ func (h *History) FindByPosition(position uint64) (entry ledger.Entry, isFound b
 	}
 	entry, isFound = h.cache.findEntry(position)
 	if isFound {
-		return entry, true, nil
+		err := h.correctSlot(&entry) // The correction may be newer than the cached record.
+		return entry, true, err
 	}
 	h.missCount.Add(1)
 	for stored, err := range h.iterateRange(Page{From: position, End: position + 1}) {

@@ -94,7 +94,7 @@ func newTransferListCommand(environment *environment) *cobra.Command {
 		rows := [][]string{{"TIME", "STATUS", "ID", "FROM", "TO", "AMOUNT", "RETURNED", "ORIGINAL"}}
 		for _, transfer := range page.Transfers {
 			status := strings.TrimSpace(string(transfer.Status) + " " + transfer.Reason)
-			rows = append(rows, slices.Concat([]string{formatTime(transfer.Time), status}, listPaymentCells(&transfer),
+			rows = append(rows, slices.Concat([]string{formatOperationTime(&transfer), status}, listPaymentCells(&transfer),
 				[]string{transfer.ReturnedAmount, formatAccount(transfer.OriginalDebtor, transfer.OriginalID)}))
 		}
 		for _, key := range page.Undetermined {

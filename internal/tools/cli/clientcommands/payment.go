@@ -112,7 +112,14 @@ func printSearchPage(command *cobra.Command, page *client.SearchPage, isJSON boo
 	rows := [][]string{{"OPERATION", "TYPE", "STATUS", "TO", "AMOUNT", "RETURNED", "TIME"}}
 	for _, transfer := range page.Transfers {
 		rows = append(rows, []string{transfer.Debtor + "/" + transfer.ID, transfer.Type, string(transfer.Status), formatAccount(transfer.Creditor, transfer.CreditAccount),
-			transfer.Amount + " " + transfer.Currency, transfer.ReturnedAmount, formatTime(transfer.Time)})
+			transfer.Amount + " " + transfer.Currency, transfer.ReturnedAmount, formatOperationTime(&transfer)})
 	}
 	return printTable(command.OutOrStdout(), rows)
+}
+
+func formatOperationTime(operation *client.Operation) string {
+	if operation.IsTimeDisputed {
+		return formatTime(operation.Time) + " (disputed)"
+	}
+	return formatTime(operation.Time)
 }

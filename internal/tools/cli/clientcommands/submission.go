@@ -166,7 +166,7 @@ func describeOperation(operation *client.Operation) []field {
 	if operation.Position == nil {
 		return append(fields, field{"Expires at", formatTime(operation.ExpiresAt)})
 	}
-	return append(fields, field{"Position", strconv.FormatUint(*operation.Position, 10)}, field{"Ledger time", formatTime(operation.Time)})
+	return append(fields, field{"Position", strconv.FormatUint(*operation.Position, 10)}, field{"Ledger time", formatOperationTime(operation)})
 }
 
 func formatTimeline(operation *client.Operation) string {
