@@ -131,7 +131,7 @@ func (r *Router) updateAllowance(now time.Time) {
 		allowance.LimitedUntil = now.Add(limitHoldTime)
 	case !wasOverloaded:
 		return
-	case meanLoad > minCapacity && getUsage(visibleBacklog, meanLoad) > lastingUsage:
+	case meanLoad > minCapacity && getUsage(visibleBacklog, meanLoad) > lastingUsage, r.hasLinkBacklog(now):
 		allowance.LimitedUntil = now.Add(limitHoldTime)
 	}
 
@@ -143,7 +143,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	growth := max(1, min(load/max(1, meanLoad), window.admissionRate/max(1, baselineFactor*window.baseline)))
 	allowance.CostPerSecond = growth * computeFairShare(r.load.memberLoads, limit/growth)
 	if r.links.isSaturated {
-		allowance.CostPerSecond = r.limitToOwnBacklog(allowance.CostPerSecond, windowSeconds)
+		allowance.CostPerSecond = r.limitToOwnBacklog(now, allowance.CostPerSecond, windowSeconds)
 	}
 	const meanTransferBytes = 500 // The required rate confirms no overload, whatever the size of its transfers.
 	window.isConfirmed = window.isConfirmed || r.links.isSaturated || r.getTrimmedLoad(meanTransferBytes) > minCapacity

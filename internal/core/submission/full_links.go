@@ -1,6 +1,8 @@
 package submission
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -22,12 +24,14 @@ const (
 	fullLinkLatency = 2 * time.Second
 	// While producers omit batches, all members together admit drainGain times the service rate.
 	drainGain = 0.6
-	// A member whose own backlog exceeds the window admits minOwnGain of its share.
+	// A member whose own backlog exceeds the window, or has waited maxOwnWait for a block, admits minOwnGain of its share.
+	maxOwnWait = 4 * time.Second
 	minOwnGain = 0.1
 	// linkMessageCount messages fill a block of GetLinkBlockBytes.
 	linkMessageCount = 8
 	// linkStateHoldTime is how long each state outlasts its cause.
 	linkStateHoldTime = 5 * time.Second
+	maxDrainTime      = 8 * time.Second
 )
 
 // GetLinkBlockBytes returns the size at which the blocks of all producers fill a link like uplink, or zero if its rate is unknown.
@@ -44,12 +48,17 @@ type linkState struct {
 	// While isSaturated, honest producers omit batches or are far behind, so admissions follow the measured service rate.
 	isTight, isSaturated bool
 	tightAt, saturatedAt time.Time
+	// reportedAt is when more than a third of the producers last reported full links.
+	reportedAt time.Time
 }
 
 // updateLinkState takes the result of getReportedDelay. A saturation lasts as long as the overload that it started.
 func (r *Router) updateLinkState(now time.Time, reportedDelay time.Duration) {
 	links := &r.links
-	if reportedDelay.Milliseconds() >= SaturatedQueueDelayMs || (links.isSaturated && now.Before(r.allowance.LimitedUntil)) {
+	if reportedDelay.Milliseconds() >= SaturatedQueueDelayMs {
+		links.reportedAt = now
+	}
+	if links.reportedAt.Equal(now) || (links.isSaturated && now.Before(r.allowance.LimitedUntil)) {
 		links.saturatedAt, links.tightAt = now, now
 	}
 	links.uplink = protocol.GetUplink(r.config.Peers)
@@ -75,11 +84,52 @@ func (r *Router) getLinkMessageShare(limits BlockLimits) int {
 	return int(sizeBytes) * wholeShare / limits.SizeBytes
 }
 
+// getOwnWait returns the age of the oldest batch that a block has omitted, or zero if there is none.
+func (r *Router) getOwnWait(now time.Time) (wait time.Duration) {
+	for _, dispatches := range [][]*dispatch{r.dispatches, r.resends} {
+		for _, awaited := range dispatches {
+			if awaited.roundCount > 0 && len(awaited.handles) > 0 {
+				wait = max(wait, now.Sub(awaited.handles[0].trackedAt))
+			}
+		}
+	}
+	return wait
+}
+
+// hasLinkBacklog reports whether full links still hold up operations, which wait in the routers, where no block shows them.
+// Byzantine producers can omit batches at any time, so an omission counts only for maxDrainTime after a report.
+func (r *Router) hasLinkBacklog(now time.Time) bool {
+	reportAge := now.Sub(r.links.reportedAt)
+	return reportAge == 0 || (reportAge < maxDrainTime && r.getOwnWait(now) > 0)
+}
+
 // limitToOwnBacklog lowers a member's fair share while its own pending operations would take longer than windowSeconds
-// at that rate. Producers divide a full block equally, so the backlog of a large member does not drain with that of the others.
-func (r *Router) limitToOwnBacklog(costPerSecond, windowSeconds float64) float64 {
+// at that rate, or wait for blocks. The backlog of a large member drains later than that of the others.
+func (r *Router) limitToOwnBacklog(now time.Time, costPerSecond, windowSeconds float64) float64 {
 	freeCost := costPerSecond*windowSeconds - r.getPendingCost()
-	return max(minOwnGain*costPerSecond, min(costPerSecond, freeCost/pacingTime.Seconds()))
+	waitGain := min(1, 2-2*r.getOwnWait(now).Seconds()/maxOwnWait.Seconds())
+	return max(minOwnGain*costPerSecond, min(waitGain*costPerSecond, freeCost/pacingTime.Seconds()))
+}
+
+// promoteOldestBatches moves the batches with the oldest references to the front, until they take half of targetBytes, and
+// returns by how much they exceed that half. Equal shares alone would put a large member's batches last in every small block.
+// A sender chooses its references, so the other half stays in equal shares.
+func promoteOldestBatches(candidates []candidateBatch, targetBytes int) (excessBytes int) {
+	totalBytes := 0
+	for _, candidate := range candidates {
+		totalBytes += candidate.entry.usage.SizeBytes
+	}
+	if totalBytes <= targetBytes {
+		return 0
+	}
+	slices.SortStableFunc(candidates, func(a, b candidateBatch) int {
+		return cmp.Compare(a.entry.batch.Reference.Slot, b.entry.batch.Reference.Slot)
+	})
+	for excessBytes = -targetBytes / 2; excessBytes < 0; candidates = candidates[1:] {
+		excessBytes += candidates[0].entry.usage.SizeBytes
+	}
+	slices.SortStableFunc(candidates, func(a, b candidateBatch) int { return cmp.Compare(a.share, b.share) })
+	return excessBytes
 }
 
 // isLimitedByLink reports whether block says that its producer's link is full, while this node sees tight links too.

@@ -186,6 +186,7 @@ func (q *Queue) TakeBatchesUpTo(slot protocol.Slot, limits BlockLimits, targetBy
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidateBatch) int { return cmp.Compare(a.share, b.share) })
+	targetBytes += promoteOldestBatches(candidates, targetBytes)
 	q.promoteLargeBatch(candidates, limits)
 	for _, candidate := range candidates {
 		if entry := candidate.entry; entry.batch != nil && entry.usage.isWithin(limits) {
