@@ -14,8 +14,9 @@ func TestByzantineSenderCannotEvictAcknowledgedSymbols(t *testing.T) {
 		victim, byzantine, honest := n.hosts[0], n.hosts[1].paths[0], n.hosts[2].paths[0]
 		victim.engine.maxReassemblyBytes = 4 << 20
 		require.NoError(t, n.sendMessage(2, 0, ClassBulk, sizeBytes))
-		n.runFor(testDelay + 40*time.Millisecond)
-		require.Positive(t, victim.paths[2].incompleteBytes)
+		for endsAt := n.now + time.Second; victim.paths[2].incompleteBytes < 250_000; n.runFor(time.Millisecond) {
+			require.Less(t, n.now, endsAt, "a part of the message must arrive")
+		}
 		for messageID := range uint64(3000) {
 			victim.receivePacket(byzantine.sealSymbol(symbolHeader{messageID: 1 + messageID, messageSizeBytes: MaxMessageSizeBytes}))
 		}

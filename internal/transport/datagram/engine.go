@@ -13,7 +13,9 @@ import (
 
 const (
 	unscheduled = time.Duration(math.MaxInt64)
-	// maxTurnPacketCount is what a session sends per permission of the pacer.
+	// A turn is what a session sends per permission of the pacer. It takes turnDuration on the link, within these counts.
+	turnDuration       = 2 * time.Millisecond
+	minTurnPacketCount = 4
 	maxTurnPacketCount = 16
 	// referencePingCount random peers get a ping in each sample that can change the aggregate rate. The sample's delay is the
 	// minimum over all its peers, so it shows the shared link, and not a recipient that is slow or lies.
@@ -33,12 +35,14 @@ type engine struct {
 	// aggregate yields to other traffic on the link. pacer only keeps the node within the link's whole capacity.
 	aggregate *ratecontrol.Controller
 
-	sessions       []*Session
-	sessionsByID   map[uint64]*Session // By the ID in received packets.
-	uplinkReadyAt  time.Duration       // When the pacer allows the next turn.
-	unchargedBytes int                 // Sent, but not yet reported to the pacer.
-	wakeAt         time.Duration       // When writeBatch must run next.
-	queuedBytes    int
+	sessions        []*Session
+	sessionsByID    map[uint64]*Session // By the ID in received packets.
+	uplinkReadyAt   time.Duration       // When the pacer allows the next turn.
+	bulkSentAt      time.Duration       // When the latest turn was.
+	turnPacketCount int
+	unchargedBytes  int           // Sent, but not yet reported to the pacer.
+	wakeAt          time.Duration // When writeBatch must run next.
+	queuedBytes     int
 	// resumedAt is the end of the last pause of this process, during which it could send no probe.
 	resumedAt time.Duration
 	// lateUntil is when the lateness of Endpoint.GetUplink has decayed to zero.
@@ -47,6 +51,7 @@ type engine struct {
 	burstLossUntil time.Duration
 	// unreferencedSample is a sample of aggregate that still needs its reference pings.
 	unreferencedSample *ratecontrol.Sample
+	train              trainState
 
 	reassemblies       list.List // Of *reassembly, oldest first.
 	reassemblyBytes    int
@@ -60,7 +65,7 @@ type engine struct {
 func newEngine(config Config, startTime time.Time, random *rand.Rand) *engine {
 	e := &engine{
 		startTime: startTime, pacer: config.Pacer, metrics: newMetrics(config), random: random,
-		sessionsByID: map[uint64]*Session{}, maxReassemblyBytes: maxTotalReassemblyBytes,
+		sessionsByID: map[uint64]*Session{}, maxReassemblyBytes: maxTotalReassemblyBytes, train: trainState{sizeBytes: initialTrainBytes},
 	}
 	e.aggregate = ratecontrol.NewAggregateController(e.isLossShared)
 	return e
@@ -102,12 +107,17 @@ func (e *engine) writeBatch(batch *sendBatch, now time.Duration) {
 		e.resumedAt = now
 	}
 	e.dropReassemblies(now)
+	e.turnPacketCount = maxTurnPacketCount
+	if rate := e.pacer.GetRate(e.startTime.Add(now)); rate > 0 {
+		e.turnPacketCount = min(max(int(rate*turnDuration.Seconds())/fullPacketSizeBytes, minTurnPacketCount), maxTurnPacketCount)
+	}
 	for _, s := range e.sessions {
 		if s.controlDueAt <= now && batch.hasCapacity() {
 			s.controlDueAt = s.writeControlPackets(batch, now)
 			e.writeReferencePings(batch, now)
 		}
 	}
+	trainDueAt := e.advanceTrain(batch, now)
 	e.chargeUplink(now)
 	for batch.hasCapacity() && now >= e.uplinkReadyAt {
 		s, rank := e.selectSession(now)
@@ -117,11 +127,11 @@ func (e *engine) writeBatch(batch *sendBatch, now time.Duration) {
 		if e.uplinkReadyAt = e.pacer.GetSendTime(e.startTime.Add(now), e.startTime.Add(rank)).Sub(e.startTime); e.uplinkReadyAt > now {
 			break
 		}
-		s.bulkDueAt = s.writeSymbols(batch, now, retransmissionQueue, queueCount)
+		s.bulkDueAt, e.bulkSentAt = s.writeSymbols(batch, now, retransmissionQueue, queueCount), now
 		e.writeReferencePings(batch, now)
 		e.chargeUplink(now)
 	}
-	e.wakeAt = now + time.Second // For dropReassemblies.
+	e.wakeAt = min(trainDueAt, now+time.Second) // The latter is for dropReassemblies.
 	for _, s := range e.sessions {
 		e.wakeAt = max(now, min(e.wakeAt, s.controlDueAt, max(s.bulkDueAt, e.uplinkReadyAt)))
 	}
@@ -156,14 +166,20 @@ func (e *engine) writeReferencePings(batch *sendBatch, now time.Duration) {
 		return
 	}
 	e.unreferencedSample = nil
-	pingCount := 0
+	for _, s := range e.drawActiveSessions(referencePingCount) {
+		sample.AddPacket()
+		s.writePing(batch, now, 0, sample)
+	}
+}
+
+// drawActiveSessions returns up to maxCount of them, in a random order.
+func (e *engine) drawActiveSessions(maxCount int) (drawn []*Session) {
 	for _, index := range e.random.Perm(len(e.sessions)) {
-		if s := e.sessions[index]; s.GetState() == StateActive && pingCount < referencePingCount {
-			pingCount++
-			sample.AddPacket()
-			s.writePing(batch, now, 0, sample)
+		if s := e.sessions[index]; len(drawn) < maxCount && s.GetState() == StateActive {
+			drawn = append(drawn, s)
 		}
 	}
+	return drawn
 }
 
 // handlePacket changes no session and causes no response unless packet is authentic and new. It overwrites packet.

@@ -40,7 +40,7 @@ func (s *Session) recordArrival(number uint64, received *frame, receivedAt, now 
 	if s.acceptedPackets.addNumber(number); number == s.acceptedPackets.largestNumber {
 		s.peerAckDistance = min(uint64(received.ackDistance), number)
 	}
-	if received.frameType == ackFrame {
+	if received.frameType == ackFrame || received.frameType == paddingFrame {
 		return
 	}
 	count := len(s.arrivals)

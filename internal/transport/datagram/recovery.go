@@ -18,7 +18,7 @@ const (
 	reorderingWindow = 10 * time.Millisecond
 	// The window bounds the unacknowledged bytes. It starts at initialWindowBytes, and each acknowledged byte adds one,
 	// up to what the path's rate sends in a round trip plus windowQueueDelay.
-	initialWindowBytes = 1 << 20
+	initialWindowBytes = 2 << 20
 	minWindowBytes     = 64 << 10
 	maxWindowBytes     = 8 << 20
 	windowQueueDelay   = 300 * time.Millisecond
@@ -57,6 +57,9 @@ type sentPacket struct {
 	// queueDelay is valid if an acknowledgment had a timing for the packet.
 	queueDelay time.Duration
 	hasTiming  bool
+	// witness is nil unless the packet is a ping of a train.
+	endsTrain bool
+	witness   *trainWitness
 }
 
 type symbolSet [(maxDataCount + maxParityCount + 63) / 64]uint64
@@ -166,6 +169,9 @@ func (s *Session) recordTiming(packet *sentPacket, arrivedAt, returnedAt, now ti
 	// The one-way delay excludes the queues of the acknowledgments' direction.
 	queueDelay := min(s.oneWayFilter.RecordDelay(now, arrivedAt-packet.sentAt), now-packet.sentAt)
 	packet.queueDelay, packet.hasTiming = queueDelay, true
+	if packet.witness != nil {
+		packet.witness.recordArrival(packet, arrivedAt)
+	}
 	packet.pathSample.RecordQueueDelay(queueDelay)
 	if packet.aggregateSample != nil {
 		packet.aggregateSample.RecordQueueDelay(queueDelay)

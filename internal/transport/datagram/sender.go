@@ -185,7 +185,7 @@ func (s *Session) writeSymbols(batch *sendBatch, now time.Duration, firstQueue, 
 				dueAt = min(dueAt, symbols.dueAt)
 				break
 			}
-			if sendAt := s.getSendTime(now, queueIndex < retransmissionQueue); sendAt > now || packetCount == maxTurnPacketCount {
+			if sendAt := s.getSendTime(now, queueIndex < retransmissionQueue); sendAt > now || packetCount == s.engine.turnPacketCount {
 				return min(dueAt, sendAt)
 			}
 			packetCount++

@@ -31,9 +31,10 @@ const (
 type frameType byte
 
 const (
-	symbolFrame frameType = iota // A symbolHeader and the symbol.
-	ackFrame                     // An ack.
-	pingFrame                    // Padding. It only elicits an acknowledgment.
+	symbolFrame  frameType = iota // A symbolHeader and the symbol.
+	ackFrame                      // An ack.
+	pingFrame                     // Padding. It only elicits an acknowledgment.
+	paddingFrame                  // Padding that elicits none.
 )
 
 // frame is a parsed frame. Its slices refer to the packet.
@@ -103,7 +104,7 @@ func parseFrame(plaintext []byte) (parsed frame, err error) {
 		parsed.header, parsed.symbol, err = parseSymbol(body)
 	case ackFrame:
 		parsed.ack, err = parseAck(body)
-	case pingFrame:
+	case pingFrame, paddingFrame:
 	default:
 		err = fmt.Errorf("frame type %d is unknown", parsed.frameType)
 	}

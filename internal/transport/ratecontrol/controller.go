@@ -58,7 +58,7 @@ type parameters struct {
 
 // A path starts fast, because a producer sends to each relay so rarely that a slow start would never end.
 var pathParameters = parameters{
-	initialRate: 50 * BytesPerMegabit, minRate: BytesPerMegabit / 2, maxRate: 400 * BytesPerMegabit,
+	initialRate: 200 * BytesPerMegabit, minRate: BytesPerMegabit / 2, maxRate: 400 * BytesPerMegabit,
 	minMildLossClaim: 0.05, minSampleBytes: 19_000,
 }
 
@@ -119,6 +119,9 @@ func (c *Controller) isAggregate() bool { return c.isLossShared != nil }
 
 // GetRate returns the pacing rate.
 func (c *Controller) GetRate() float64 { return c.rate }
+
+// RaiseRate reports that an empty link has carried a burst at rate.
+func (c *Controller) RaiseRate(rate float64) { c.rate = min(max(c.rate, rate), c.maxRate) }
 
 // IsThrottled reports whether loss without a queue, as behind a policer, has lowered the rate as far as it can.
 func (c *Controller) IsThrottled() bool { return c.rate <= c.minRate && c.isPoliced }

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"math"
 	"time"
 )
 
@@ -32,6 +33,11 @@ const (
 	// A peak counts for one to two peakLifetime. A limit ends limitLifetime after the last saturated or busy window.
 	peakLifetime  = 6 * time.Second
 	limitLifetime = time.Minute
+	// For burstRateLifetime, the limit is burstRateShare of the rate of Pacer.RecordCapacity. The peers' downlinks
+	// lower the rate of the windows, so that replaces it only below maxReplacingShare.
+	burstRateLifetime = 3 * time.Minute
+	burstRateShare    = 0.97
+	maxReplacingShare = 0.4
 )
 
 // Delivery describes the bytes that a peer has newly acknowledged.
@@ -91,6 +97,22 @@ type estimator struct {
 	limit                            float64
 	capacity, sampleWeight           float64
 	saturatedAt, busyAt, nextRaiseAt time.Duration
+	burstRate                        float64
+	burstRateUntil                   time.Duration
+}
+
+func (e *estimator) recordBurstRate(now time.Duration, rate float64) {
+	e.burstRate, e.burstRateUntil, e.limit, e.sampleWeight = max(rate, minBytesPerSecond), now+burstRateLifetime, 0, 0
+	if math.IsInf(rate, 1) {
+		e.burstRateUntil = 0
+	}
+}
+
+func (e *estimator) getLimit(now time.Duration) float64 {
+	if e.evaluateBins(now); now >= e.burstRateUntil || (e.limit > 0 && e.limit < maxReplacingShare*e.burstRate) {
+		return e.limit
+	}
+	return burstRateShare * e.burstRate
 }
 
 func (e *estimator) recordDelivery(now time.Duration, delivery Delivery) {

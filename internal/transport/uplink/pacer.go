@@ -62,12 +62,25 @@ func (p *Pacer) RecordDelivery(now time.Time, delivery Delivery) {
 	p.estimator.recordDelivery(now.Sub(p.startTime), delivery)
 }
 
+// RecordCapacity reports the rate at which the empty link has carried a burst. It is infinite if the link was faster than the node.
+func (p *Pacer) RecordCapacity(now time.Time, bytesPerSecond float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.estimator.recordBurstRate(now.Sub(p.startTime), bytesPerSecond)
+}
+
 // GetRate returns the limit in bytes per second, or zero if there is none.
 func (p *Pacer) GetRate(now time.Time) float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.estimator.evaluateBins(now.Sub(p.startTime))
-	return p.estimator.limit
+	return p.estimator.getLimit(now.Sub(p.startTime))
+}
+
+// IsIdle reports whether the link has sent every granted byte.
+func (p *Pacer) IsIdle(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return !p.idleAt.After(now)
 }
 
 // GetQuantumBytes returns the most that a sender should take at once.
@@ -105,8 +118,7 @@ func (p *Pacer) chargeLocked(now time.Time, sizeBytes int) {
 	if now.Sub(p.idleAt) > burstDuration {
 		p.busySince = now
 	}
-	p.estimator.evaluateBins(now.Sub(p.startTime))
-	if rate := p.estimator.limit; rate > 0 {
+	if rate := p.estimator.getLimit(now.Sub(p.startTime)); rate > 0 {
 		p.idleAt = now.Add(min(max(p.idleAt.Sub(now), 0)+time.Duration(float64(sizeBytes)/rate*float64(time.Second)), maxDebt))
 	}
 }
