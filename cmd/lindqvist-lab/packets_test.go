@@ -36,7 +36,7 @@ func runPacketBench(t *testing.T, flags string) (report bench.Report) {
 func TestBenchAppliesItsConditionsToRealPackets(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	report := runPacketBench(t, "--scenario harsh --nodes 4 --rate 5 --duration 8s --loss-percent 2 --link-mbit 50 --congestion-control cubic")
+	report := runPacketBench(t, "--datagrams=false --scenario harsh --nodes 4 --rate 5 --duration 8s --loss-percent 2 --link-mbit 50 --congestion-control cubic")
 	// Finality takes at least two one-way delays of 300 ms.
 	if report.Latency.P50 < 0.6 {
 		t.Errorf("the median latency is %v s, expected at least 0.6 s", report.Latency.P50)
@@ -55,7 +55,7 @@ func TestBenchAppliesItsConditionsToRealPackets(t *testing.T) {
 func TestNodesUseDatagramsBesideOneWithBlockedUDP(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	report := runPacketBench(t, "--datagrams --scenario harsh --nodes 4 --rate 20 --duration 8s --loss-percent 2 --udp-blocked-nodes 1")
+	report := runPacketBench(t, "--scenario harsh --nodes 4 --rate 20 --duration 8s --loss-percent 2 --udp-blocked-nodes 1")
 	if report.Packets.FilterDropCount == 0 {
 		t.Error("the firewall dropped no packet, expected the probes of the blocked paths")
 	}

@@ -1,6 +1,7 @@
 package labnet
 
 import (
+	"errors"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -13,6 +14,8 @@ func (s *Spec) validateReleasedBinary() error {
 		return fmt.Errorf("the action %q requires --released-binary", ActionUpgrade)
 	case s.ReleasedBinary == "":
 		return nil
+	case s.UsesDatagrams != nil && !*s.UsesDatagrams:
+		return errors.New("--datagrams=false cannot be combined with --released-binary, which refuses the key peer.datagrams: use --udp-blocked-nodes")
 	}
 	if _, err := exec.LookPath(s.ReleasedBinary); err != nil {
 		return fmt.Errorf("--released-binary: %w", err)

@@ -26,10 +26,8 @@ import (
 const (
 	FileName                = "node.toml"
 	DefaultAPIListenAddress = "127.0.0.1:8480"
-	// DefaultUsesDatagrams is the default of peer.datagrams. They cut the p99 on lossy long paths from 7 s or more to 3 s.
-	// They are off because on overloaded links it is 20 to 25 s, against TCP's 14 to 18 s. Turn them on where links
-	// have spare capacity (journal/datagrams.md).
-	DefaultUsesDatagrams = false
+	// DefaultUsesDatagrams is the default of peer.datagrams (journal/datagrams.md).
+	DefaultUsesDatagrams = true
 )
 
 // File is the content of a configuration file. node.toml.tmpl documents each key.

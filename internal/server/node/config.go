@@ -34,7 +34,7 @@ type Config struct {
 	DataDirectory string
 
 	PeerListenAddress string
-	// UsesDatagrams also binds the UDP port of PeerListenAddress, for the messages of allowsDatagrams.
+	// UsesDatagrams also binds the UDP port of PeerListenAddress, for the messages of replica.AllowsDatagrams.
 	UsesDatagrams    bool
 	APIListenAddress string
 	APIToken         string

@@ -1,0 +1,18 @@
+package replica
+
+import (
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// AllowsDatagrams reports whether messages of messageType may arrive in any order. Of a lag notice, a quota message, a signer's
+// report and the messages between one member's nodes, the latest replaces the earlier ones, so those keep the order of TCP.
+func AllowsDatagrams(messageType protocol.MessageType) bool {
+	switch messageType.GetRange() {
+	case protocol.FirstFinalityMessageType:
+		return messageType != TypeLagNotice
+	case protocol.FirstBroadcastMessageType, protocol.FirstFetchMessageType:
+		return true
+	}
+	return messageType == submission.BatchMessageType
+}
