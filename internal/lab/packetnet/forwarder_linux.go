@@ -21,28 +21,12 @@ const (
 	latenessBucketCount = 2000 // Each covers 1 ms.
 )
 
-type packet struct {
-	target            *host
-	sizeBytes         int
-	hasPassedDownlink bool
-	data              [MTU]byte
-}
-
-var packetPool = sync.Pool{New: func() any { return new(packet) }}
-
-// parseTargetIndex returns a negative index unless p is an IPv4 packet to an address of FormatHostAddress.
-func (p *packet) parseTargetIndex() int {
-	address := p.data[16:20]
-	if p.sizeBytes < 20 || p.data[0]>>4 != 4 || address[0] != 10 || address[1] != 77 || address[3] == 0 || address[3] > hostsPerSubnet {
-		return -1
-	}
-	return int(address[2])*hostsPerSubnet + int(address[3]) - 1
-}
-
 type scheduledPacket struct {
-	dueAt    time.Duration
-	sequence uint64 // Keeps the order of a link's packets that have the same dueAt.
-	packet   *packet
+	dueAt             time.Duration
+	sequence          uint64 // Keeps the order of a link's packets that have the same dueAt.
+	run               *packetRun
+	target            *host
+	hasPassedDownlink bool
 }
 
 // packetHeap is used with heap.Fix only, which avoids an allocation per packet.
@@ -87,6 +71,7 @@ type worker struct {
 	random         *rand.Rand
 	pending        packetHeap
 	packetCount    uint64
+	readBuffer     [maxBufferBytes]byte
 
 	statisticsMutex sync.Mutex
 	statistics      Statistics
@@ -160,43 +145,39 @@ func (w *worker) forwardPackets() {
 func (w *worker) readPackets(source *host) (hasBacklog bool) {
 	now := time.Since(w.forwarder.startTime)
 	for range maxReadsPerPoll {
-		p := packetPool.Get().(*packet)
-		sizeBytes, err := unix.Read(source.deviceDescriptor, p.data[:])
+		sizeBytes, err := unix.Read(source.deviceDescriptor, w.readBuffer[:])
 		if err != nil {
-			packetPool.Put(p)
 			return false
 		}
-		p.sizeBytes, p.hasPassedDownlink = sizeBytes, false
-		dueAt, isForwarded := w.routePacket(source, p, now)
-		if !isForwarded {
-			packetPool.Put(p)
+		run, c := packetRun(w.readBuffer[:sizeBytes]), w.forwarder.conditions.Load()
+		targetIndex := run.parseTargetIndex()
+		if c == nil || targetIndex < 0 || targetIndex >= len(w.forwarder.hosts) {
 			continue
 		}
-		w.packetCount++
-		receiver := p.target.worker
-		receiver.inboxMutex.Lock()
-		receiver.inbox = append(receiver.inbox, scheduledPacket{dueAt, w.packetCount, p})
-		receiver.inboxMutex.Unlock()
+		target := w.forwarder.hosts[targetIndex]
+		run.splitRun(func(sizeBytes int) (time.Duration, bool) {
+			return w.routePacket(c, source, targetIndex, run.getProtocol(), sizeBytes, now)
+		}, func(part *packetRun, dueAt time.Duration) {
+			w.packetCount++
+			target.worker.inboxMutex.Lock()
+			defer target.worker.inboxMutex.Unlock()
+			target.worker.inbox = append(target.worker.inbox, scheduledPacket{dueAt: dueAt, sequence: w.packetCount, run: part, target: target})
+		})
 	}
 	return true
 }
 
-// routePacket applies the filters, the uplink, the loss and the delay, and returns when p reaches the target's downlink.
-func (w *worker) routePacket(source *host, p *packet, now time.Duration) (dueAt time.Duration, isForwarded bool) {
-	c, targetIndex, statistics := w.forwarder.conditions.Load(), p.parseTargetIndex(), &w.statistics
-	if c == nil || targetIndex < 0 || targetIndex >= len(w.forwarder.hosts) {
-		return 0, false
-	}
-	p.target = w.forwarder.hosts[targetIndex]
+// routePacket applies the filters, the uplink, the loss and the delay, and returns when the packet reaches the target's downlink.
+func (w *worker) routePacket(c *Conditions, source *host, targetIndex int, protocol byte, sizeBytes int, now time.Duration) (dueAt time.Duration, isForwarded bool) {
 	link, path, state := &c.Links[source.index], &c.Paths[source.index][targetIndex], &source.paths[targetIndex]
-	isFiltered := path.IsPartitioned
-	switch p.data[9] {
+	isFiltered, statistics := path.IsPartitioned, &w.statistics
+	switch protocol {
 	case unix.IPPROTO_TCP:
 		statistics.TCPPacketCount++
-		statistics.TCPBytes += int64(p.sizeBytes)
+		statistics.TCPBytes += int64(sizeBytes)
 	case unix.IPPROTO_UDP:
 		statistics.UDPPacketCount++
-		statistics.UDPBytes += int64(p.sizeBytes)
+		statistics.UDPBytes += int64(sizeBytes)
 		isFiltered = isFiltered || link.BlocksUDP || c.Links[targetIndex].BlocksUDP
 	}
 	if isFiltered {
@@ -204,7 +185,7 @@ func (w *worker) routePacket(source *host, p *packet, now time.Duration) (dueAt 
 		return 0, false
 	}
 	if link.MbitPerSecond > 0 {
-		if now, isForwarded = source.uplink.admitPacket(now, p.sizeBytes, link.MbitPerSecond, c.QueueDelay); !isForwarded {
+		if now, isForwarded = source.uplink.admitPacket(now, sizeBytes, link.MbitPerSecond, c.QueueDelay); !isForwarded {
 			statistics.UplinkDropCount++
 			return 0, false
 		}
@@ -225,20 +206,24 @@ func (w *worker) deliverPackets() {
 	c := w.forwarder.conditions.Load()
 	for now := time.Since(w.forwarder.startTime); len(w.pending) > 0 && w.pending[0].dueAt <= now; {
 		entry := w.pending.popPacket()
-		p := entry.packet
-		if rateMbit := c.Links[p.target.index].MbitPerSecond; !p.hasPassedDownlink && rateMbit > 0 {
-			entry.dueAt, p.hasPassedDownlink = p.target.downlink.admitPacket(entry.dueAt, p.sizeBytes, rateMbit, c.QueueDelay)
-			if p.hasPassedDownlink {
-				w.pending.pushPacket(entry)
-				continue
-			}
-			w.statistics.DownlinkDropCount++
-		} else if _, err := unix.Write(p.target.deviceDescriptor, p.data[:p.sizeBytes]); err != nil {
+		target, run := entry.target, *entry.run
+		if rateMbit := c.Links[target.index].MbitPerSecond; !entry.hasPassedDownlink && rateMbit > 0 {
+			run.splitRun(func(sizeBytes int) (time.Duration, bool) {
+				dueAt, isAdmitted := target.downlink.admitPacket(entry.dueAt, sizeBytes, rateMbit, c.QueueDelay)
+				if !isAdmitted {
+					w.statistics.DownlinkDropCount++
+				}
+				return dueAt, isAdmitted
+			}, func(part *packetRun, dueAt time.Duration) {
+				w.pending.pushPacket(scheduledPacket{dueAt, entry.sequence, part, target, true})
+			})
+		} else if _, err := unix.Write(target.deviceDescriptor, run); err != nil {
 			w.statistics.DeviceDropCount++
 		} else {
-			w.latenessCounts[min((time.Since(w.forwarder.startTime)-entry.dueAt)/time.Millisecond, latenessBucketCount-1)]++
+			bucket := min((time.Since(w.forwarder.startTime)-entry.dueAt)/time.Millisecond, latenessBucketCount-1)
+			w.latenessCounts[bucket] += int64(run.parseLayout().packetCount)
 		}
-		packetPool.Put(p)
+		releaseRun(entry.run)
 	}
 }
 

@@ -87,8 +87,15 @@ func (h *host) openDevice(name string) error {
 	if h.deviceDescriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
 		return fmt.Errorf("%w: open /dev/net/tun: %w", ErrUnsupported, err)
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	return unix.IoctlIfreq(h.deviceDescriptor, unix.TUNSETIFF, request)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	if err := unix.IoctlIfreq(h.deviceDescriptor, unix.TUNSETIFF, request); err != nil {
+		return err
+	}
+	const offloads = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_USO4 | unix.TUN_F_USO6
+	if err := unix.IoctlSetInt(h.deviceDescriptor, unix.TUNSETOFFLOAD, offloads); err != nil {
+		return fmt.Errorf("%w: enable segmentation offload: %w", ErrUnsupported, err)
+	}
+	return nil
 }
 
 // createDevices locks the route to the other hosts to congestionControl, unless that is empty.

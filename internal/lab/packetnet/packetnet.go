@@ -26,7 +26,7 @@ const (
 )
 
 // ErrUnsupported means that this process cannot create network namespaces or TUN devices.
-var ErrUnsupported = errors.New("forwarding packets requires Linux, root, /dev/net/tun, ip and nsenter")
+var ErrUnsupported = errors.New("forwarding packets requires Linux 6.2, root, /dev/net/tun, ip and nsenter")
 
 // Options are the settings that stay constant during Run.
 type Options struct {
