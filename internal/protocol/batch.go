@@ -30,12 +30,14 @@ type Batch struct {
 	// Digest is the signed content and the batch's identity: the SHA-256 of the encoded key,
 	// reference and operation count, followed by each operation's hash.
 	Digest Hash
-	// Encoded is the encoding of the whole batch.
+	// Encoded is the encoding of the batch, with the envelopes that Operations hold.
 	Encoded []byte
 	// NeedsVersion2 reports whether the batch is invalid in an epoch of protocol version 1. Decoding sets it.
 	NeedsVersion2 bool
 	// NeedsVersion4 reports whether the batch is invalid in an epoch before protocol version 4. Decoding sets it.
 	NeedsVersion4 bool
+
+	memos batchMemos
 }
 
 var errEmptyBatch = errors.New("a batch needs at least one operation")
@@ -103,8 +105,16 @@ func SignBatch(genesisHash Hash, signer Signer, reference Reference, operations 
 // DecodeBatch decodes one batch that fills data.
 func DecodeBatch(data []byte) (*Batch, error) { return codec.Decode(data, ReadBatch) }
 
-// ReadBatch decodes a batch and computes its hashes.
+// ReadBatch decodes a batch that has every envelope, and computes its hashes.
 func ReadBatch(reader *codec.Reader) *Batch {
+	batch := readFilteredBatch(reader)
+	if !batch.IsWhole() {
+		reader.Fail("an operation has the descriptor of its memo, expected the envelope")
+	}
+	return batch
+}
+
+func readFilteredBatch(reader *codec.Reader) *Batch {
 	batch := &Batch{}
 	startOffset := reader.GetOffset()
 	batch.Operations = make([]Operation, batch.readHeader(reader, true))
@@ -112,11 +122,12 @@ func ReadBatch(reader *codec.Reader) *Batch {
 		reader.Fail("%w", errEmptyBatch)
 		return batch
 	}
+	batch.memos.headerSizeBytes = reader.GetOffset() - startOffset
 	hasher := sha256.New()
 	hasher.Write(reader.GetBytesSince(startOffset))
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
-		operation.readFields(reader, false)
+		envelopeHash := operation.readFields(reader, false)
 		if operation.Member != batch.Operations[0].Member {
 			reader.Fail("operation %d has member %d, expected %d", index, operation.Member, batch.Operations[0].Member)
 		}
@@ -124,8 +135,14 @@ func ReadBatch(reader *codec.Reader) *Batch {
 			return batch
 		}
 		hasher.Write(operation.Hash[:])
+		if operation.IsDetachable() {
+			batch.addMemo(index, &envelopeHash)
+		}
 		batch.NeedsVersion2 = batch.NeedsVersion2 || operation.NeedsVersion2()
 		batch.NeedsVersion4 = batch.NeedsVersion4 || operation.NeedsVersion4()
+	}
+	if !batch.IsWhole() {
+		batch.memos.envelopeHashes = nil
 	}
 	if batch.AttemptProof != nil {
 		batch.AttemptProof.checkMarkers(reader, batch.Operations)
@@ -133,8 +150,8 @@ func ReadBatch(reader *codec.Reader) *Batch {
 	hasher.Sum(batch.Digest[:0])
 	batch.Member = batch.Operations[0].Member
 	batch.Signature = ReadSignature(reader)
-	if batch.Encoded = reader.GetBytesSince(startOffset); len(batch.Encoded) > MaxBatchSizeBytes {
-		reader.Fail("batch size %d exceeds the maximum %d", len(batch.Encoded), MaxBatchSizeBytes)
+	if batch.Encoded = reader.GetBytesSince(startOffset); batch.GetSizeBytes() > MaxBatchSizeBytes {
+		reader.Fail("batch size %d exceeds the maximum %d", batch.GetSizeBytes(), MaxBatchSizeBytes)
 	}
 	return batch
 }

@@ -11,28 +11,31 @@ import (
 type Block struct {
 	*Header
 	Batches []*Batch
+
+	filteredBody []byte // The argument of DecodeFilteredBody, if that returned the block.
 }
 
 // SignBlock completes the body commitment of header from batches, and signs it.
 func SignBlock(genesisHash Hash, signer Signer, header Header, batches []*Batch) *Block {
-	header.BodyHash, header.BodySizeBytes, header.OperationCount = summarizeBody(batches)
+	header.BodyHash, header.BodySizeBytes, header.DetachedSizeBytes, header.OperationCount = summarizeBody(batches)
 	header.Sign(genesisHash, signer)
 	return &Block{Header: &header, Batches: batches}
 }
 
 // summarizeBody hashes each batch's digest and signature, so that payload bytes are hashed once.
-func summarizeBody(batches []*Batch) (hash Hash, sizeBytes, operationCount uint32) {
+func summarizeBody(batches []*Batch) (hash Hash, sizeBytes, detachedSizeBytes, operationCount uint32) {
 	hasher := sha256.New()
 	for _, batch := range batches {
 		hasher.Write(batch.Digest[:])
 		hasher.Write(batch.Signature[:])
-		sizeBytes += uint32(len(batch.Encoded))
+		sizeBytes += uint32(batch.GetSizeBytes())
+		detachedSizeBytes += uint32(batch.memos.detachedSizeBytes)
 		operationCount += uint32(len(batch.Operations))
 	}
-	return Hash(hasher.Sum(nil)), sizeBytes, operationCount
+	return Hash(hasher.Sum(nil)), sizeBytes, detachedSizeBytes, operationCount
 }
 
-// AppendBody appends the encoded body.
+// AppendBody appends the encoded body of a whole block.
 func (b *Block) AppendBody(buffer []byte) []byte {
 	for _, batch := range b.Batches {
 		buffer = batch.AppendTo(buffer)
@@ -40,13 +43,18 @@ func (b *Block) AppendBody(buffer []byte) []byte {
 	return buffer
 }
 
-// AppendTo appends the encoded header and body.
-func (b *Block) AppendTo(buffer []byte) []byte { return b.AppendBody(b.Header.AppendTo(buffer)) }
+// AppendTo appends the encoded header and body. Unless the block IsWhole, only ReadFilteredBlock decodes them.
+func (b *Block) AppendTo(buffer []byte) []byte {
+	if !b.IsWhole() {
+		return appendFilteredBlock(buffer, b.Header, b.getFilteredBody())
+	}
+	return b.AppendBody(b.Header.AppendTo(buffer))
+}
 
 // DecodeBlock decodes one block that fills data.
 func DecodeBlock(data []byte) (*Block, error) { return codec.Decode(data, ReadBlock) }
 
-// ReadBlock decodes a block and checks its body against its header.
+// ReadBlock decodes a whole block and checks its body against its header.
 func ReadBlock(reader *codec.Reader) *Block {
 	header := ReadHeader(reader)
 	block, err := DecodeBody(header, reader.ReadFixed(int(header.BodySizeBytes)))
@@ -56,20 +64,24 @@ func ReadBlock(reader *codec.Reader) *Block {
 	return block
 }
 
-// DecodeBody decodes body and checks it against the commitment in header.
+// DecodeBody decodes a whole body and checks it against the commitment in header.
 func DecodeBody(header *Header, body []byte) (*Block, error) {
+	return decodeBatches(header, body, ReadBatch)
+}
+
+func decodeBatches(header *Header, body []byte, readBatch func(*codec.Reader) *Batch) (*Block, error) {
 	block := &Block{Header: header}
 	reader := codec.NewReader(body)
 	for remainingCount := int(header.OperationCount); remainingCount > 0 && reader.HasMore(); {
-		batch := ReadBatch(reader)
+		batch := readBatch(reader)
 		block.Batches = append(block.Batches, batch)
 		remainingCount -= len(batch.Operations)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("body of block %s: %w", header.Hash, err)
 	}
-	hash, sizeBytes, operationCount := summarizeBody(block.Batches)
-	if hash != header.BodyHash || sizeBytes != header.BodySizeBytes || operationCount != header.OperationCount {
+	hash, sizeBytes, detachedSizeBytes, operationCount := summarizeBody(block.Batches)
+	if hash != header.BodyHash || sizeBytes != header.BodySizeBytes || detachedSizeBytes != header.DetachedSizeBytes || operationCount != header.OperationCount {
 		return nil, fmt.Errorf("body of block %s does not match its header", header.Hash)
 	}
 	return block, nil

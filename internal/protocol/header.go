@@ -29,9 +29,15 @@ func ReadAnchor(reader *codec.Reader) Anchor {
 // MaxStride is the highest number of slots in a round.
 const MaxStride = 4
 
-// strideMarker precedes the stride of a header of version 2. No header of version 1 starts with it,
-// because it is no member index.
-const strideMarker = MaxMemberCount
+// No header of version 1 starts with one of these markers, because none is a member index.
+const (
+	// strideMarker precedes the stride of a header of version 2.
+	strideMarker = MaxMemberCount + iota
+	// detachedSizeMarker precedes a nonzero DetachedSizeBytes, which is the first field.
+	detachedSizeMarker
+	// filteredBlockMarker precedes the header of a block with a filtered body.
+	filteredBlockMarker
+)
 
 // Header places a block in the DAG. The block's epoch is that of its anchor.
 type Header struct {
@@ -40,8 +46,10 @@ type Header struct {
 	Anchor         Anchor
 	Parents        []Hash
 	BodyHash       Hash
-	BodySizeBytes  uint32
+	BodySizeBytes  uint32 // With every envelope.
 	OperationCount uint32
+	// DetachedSizeBytes is how much smaller the body's core is. It is 0 before protocol version 4.
+	DetachedSizeBytes uint32
 	// PreferredStride is the number of slots per round that the producer asks for, from 1 to MaxStride.
 	// It is 0 in version 1, whose encoding omits it.
 	PreferredStride uint8
@@ -59,7 +67,13 @@ type Header struct {
 // MaxLateProducerCount bounds Header.LateProducers.
 const MaxLateProducerCount = 64
 
+// GetCoreSizeBytes returns the size of the body with a descriptor for each detachable memo.
+func (h *Header) GetCoreSizeBytes() int { return int(h.BodySizeBytes) - int(h.DetachedSizeBytes) }
+
 func (h *Header) appendContent(buffer []byte) []byte {
+	if h.DetachedSizeBytes > 0 {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, detachedSizeMarker), h.DetachedSizeBytes)
+	}
 	if h.PreferredStride > 0 {
 		buffer = codec.AppendUint(codec.AppendUint(buffer, strideMarker), h.PreferredStride-1)
 		buffer = codec.AppendList(codec.AppendUint(buffer, h.QueueDelayMs), h.LateProducers, func(member MemberIndex, buffer []byte) []byte {
@@ -88,7 +102,13 @@ func ReadHeader(reader *codec.Reader) *Header {
 	var preferredStride uint8
 	var queueDelayMs uint16
 	var lateProducers []MemberIndex
-	producer := MemberIndex(reader.ReadBounded("member", strideMarker))
+	var detachedSizeBytes uint32
+	producer := MemberIndex(reader.ReadBounded("member", detachedSizeMarker))
+	hasDetachedSize := producer == detachedSizeMarker
+	if hasDetachedSize {
+		detachedSizeBytes = uint32(reader.ReadBounded("detached size", MaxBodySizeBytes))
+		producer = MemberIndex(reader.ReadBounded("member", strideMarker))
+	}
 	if producer == strideMarker {
 		preferredStride = 1 + uint8(reader.ReadBounded("preferred stride less one", MaxStride-1))
 		queueDelayMs = uint16(reader.ReadBounded("queue delay", math.MaxUint16))
@@ -108,6 +128,9 @@ func ReadHeader(reader *codec.Reader) *Header {
 		OperationCount:  uint32(reader.ReadBounded("operation count", maxHeaderOperationCount)),
 		Signature:       ReadSignature(reader),
 	}
+	if header.DetachedSizeBytes = detachedSizeBytes; hasDetachedSize && (detachedSizeBytes == 0 || detachedSizeBytes > header.BodySizeBytes) {
+		reader.Fail("detached size is %d, expected 1 to the body size %d", detachedSizeBytes, header.BodySizeBytes)
+	}
 	header.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
 	return header
 }
@@ -120,7 +143,7 @@ func (h *Header) CollectSignatures(checks *SignatureChecks) error {
 	}
 	limits := epoch.GetSlotLimits(checks.Network.Timing, h.Slot, h.Producer, MaxBlockGrowthPercent)
 	switch parameters := &epoch.Parameters; {
-	case epoch.IsVersion2() != (h.PreferredStride > 0):
+	case epoch.IsVersion2() != (h.PreferredStride > 0), h.DetachedSizeBytes > 0 && !epoch.IsVersion4():
 		return fmt.Errorf("the header is not in the encoding of protocol version %d", epoch.ProtocolVersion)
 	case !slices.Contains(epoch.GetSlotProducers(h.Slot), h.Producer):
 		return fmt.Errorf("producer %d does not own slot %d", h.Producer, h.Slot)

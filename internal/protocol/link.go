@@ -135,9 +135,9 @@ type EntryProof struct {
 	InclusionPath []Hash
 }
 
-// AppendTo appends the encoding of p, which is the value of ExtensionEntryProof.
+// AppendTo appends the encoding of p, which is the value of ExtensionEntryProof. It omits a detachable envelope.
 func (p *EntryProof) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(p.Operation.AppendTo(buffer), p.Position), p.LeafSlot), p.LedgerSize)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(p.Operation.AppendCore(buffer), p.Position), p.LeafSlot), p.LedgerSize)
 	return codec.AppendList(buffer, p.InclusionPath, Hash.AppendTo)
 }
 

@@ -12,8 +12,8 @@ import (
 // extensionsFlag is added to the encoded kind of an operation with extensions. No kind of version 1 has it.
 const extensionsFlag = 64
 
-// reservedKindFlag is kept for operations whose memo is stored apart from them. Decoding refuses it.
-const reservedKindFlag = 32
+// detachableFlag is added to the encoded kind of an operation for which IsDetachable holds.
+const detachableFlag = 32
 
 // Operation is the envelope of every ledger command.
 type Operation struct {
@@ -21,16 +21,17 @@ type Operation struct {
 	Currency      CurrencyCode
 	Member        MemberIndex // The signing member: the debtor of a transfer.
 	Creditor      MemberIndex
+	MemoForm      MemoForm
 	ID            OperationID
 	ExpiresAtMs   int64  // Unix time. The operation executes only at a ledger time up to this.
 	Amount        uint64 // Minor units.
 	DebitAccount  []byte
 	CreditAccount []byte
-	Memo          []byte // An encryption envelope, opaque to the ledger.
+	Memo          []byte // An encryption envelope, or its descriptor if LacksEnvelope.
 	Payload       []byte
 	Extensions    Extensions
 
-	// Hash is the SHA-256 of the encoding. Decoding sets it.
+	// Hash is the SHA-256 of the result of AppendCore. Decoding sets it.
 	Hash Hash
 }
 
@@ -39,18 +40,18 @@ func (o *Operation) GetKey() OperationKey { return OperationKey{o.Member, o.ID} 
 
 // NeedsVersion2 reports whether o is invalid in an epoch of protocol version 1.
 func (o *Operation) NeedsVersion2() bool {
-	return kindDefinitions[o.Kind].needsVersion2 || len(o.Extensions) > 0
+	return kindDefinitions[o.Kind].needsVersion2 || len(o.Extensions) > 0 || o.IsDetachable()
 }
 
 // NeedsVersion4 reports whether o is invalid in an epoch before protocol version 4.
 func (o *Operation) NeedsVersion4() bool {
-	return o.Kind >= KindCancellation || len(o.Extensions) > maxExtensionsBytes || o.Extensions.needsVersion4()
+	return o.Kind >= KindCancellation || o.IsDetachable() || len(o.Extensions) > maxExtensionsBytes || o.Extensions.needsVersion4()
 }
 
-// GetMaxSizeBytes returns an upper bound of the encoded size of o.
+// GetMaxSizeBytes returns an upper bound of the encoded size of o with its envelope.
 func (o *Operation) GetMaxSizeBytes() int {
 	const maxFixedSizeBytes, maxLengthPrefixBytes = 52, 2
-	sizeBytes := maxFixedSizeBytes + len(o.DebitAccount) + len(o.CreditAccount) + len(o.Memo) + len(o.Payload)
+	sizeBytes := maxFixedSizeBytes + len(o.DebitAccount) + len(o.CreditAccount) + o.GetMemoSizeBytes() + len(o.Payload)
 	if len(o.Extensions) > 0 {
 		sizeBytes += maxLengthPrefixBytes + len(o.Extensions)
 	}
@@ -78,7 +79,14 @@ func (o *Operation) GetCounterparty() MemberIndex {
 
 // AppendTo appends the encoding of o.
 func (o *Operation) AppendTo(buffer []byte) []byte {
+	return o.appendFieldsAfterMemo(o.appendMemo(o.appendFieldsBeforeMemo(buffer)))
+}
+
+func (o *Operation) appendFieldsBeforeMemo(buffer []byte) []byte {
 	flaggedKind := o.Kind
+	if o.IsDetachable() {
+		flaggedKind |= detachableFlag
+	}
 	if len(o.Extensions) > 0 {
 		flaggedKind |= extensionsFlag
 	}
@@ -86,7 +94,10 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(append(buffer, o.ID[:]...), uint64(o.ExpiresAtMs))
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, o.DebitAccount), o.Creditor)
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, o.CreditAccount), o.Amount)
-	buffer = codec.AppendBytes(append(buffer, o.Currency[:]...), o.Memo)
+	return append(buffer, o.Currency[:]...)
+}
+
+func (o *Operation) appendFieldsAfterMemo(buffer []byte) []byte {
 	if kindDefinitions[o.Kind].hasPayload {
 		buffer = codec.AppendBytes(buffer, o.Payload)
 	}
@@ -96,7 +107,7 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// ReadOperation decodes an operation and sets its Hash.
+// ReadOperation decodes an operation, which may lack its envelope, and sets its Hash.
 func ReadOperation(reader *codec.Reader) (o Operation) {
 	o.readFields(reader, false)
 	return o
@@ -120,11 +131,11 @@ func (o *Operation) CheckExtensionsSize() error {
 	return nil
 }
 
-// readFields decodes into o, which is zero.
-func (o *Operation) readFields(reader *codec.Reader, allowsOversize bool) {
+// readFields decodes into o, which is zero. It returns the hash of a detachable envelope.
+func (o *Operation) readFields(reader *codec.Reader, allowsOversize bool) (envelopeHash Hash) {
 	startOffset := reader.GetOffset()
 	flaggedKind := OperationKind(reader.ReadBounded("operation kind", math.MaxUint8))
-	if kind := flaggedKind &^ extensionsFlag; kind == 0 || kind >= min(KindCount, reservedKindFlag) {
+	if kind := flaggedKind &^ (extensionsFlag | detachableFlag); kind == 0 || kind >= min(KindCount, detachableFlag) {
 		reader.Fail("operation kind %d is undefined", flaggedKind)
 	} else {
 		o.Kind = kind
@@ -137,7 +148,13 @@ func (o *Operation) readFields(reader *codec.Reader, allowsOversize bool) {
 	o.CreditAccount = readAccountName(reader, "credit_account")
 	o.Amount = reader.ReadBounded("amount", math.MaxUint64)
 	o.Currency = readCurrencyCode(reader)
-	o.Memo = reader.ReadBytes("memo size", MaxMemoBytes)
+	beforeMemo := reader.GetBytesSince(startOffset)
+	if flaggedKind&detachableFlag != 0 {
+		o.readDetachableMemo(reader)
+	} else {
+		o.Memo = reader.ReadBytes("memo size", MaxMemoBytes)
+	}
+	memoEndOffset := reader.GetOffset()
 	if kindDefinitions[o.Kind].hasPayload {
 		o.Payload = reader.ReadBytes("payload size", MaxPayloadBytes)
 	}
@@ -147,7 +164,13 @@ func (o *Operation) readFields(reader *codec.Reader, allowsOversize bool) {
 			reader.Fail("%w", err)
 		}
 	}
-	o.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
+	if o.MemoForm == MemoDetachable {
+		envelopeHash = sha256.Sum256(o.Memo)
+		o.Hash = o.hashCore(beforeMemo, &envelopeHash, reader.GetBytesSince(memoEndOffset))
+	} else {
+		o.Hash = sha256.Sum256(reader.GetBytesSince(startOffset))
+	}
+	return envelopeHash
 }
 
 // maxUnixMs is the end of the year 9999, the last time that RFC 3339 can express.
@@ -207,7 +230,7 @@ func DecodeCounterLeg(payload []byte) (CounterLeg, error) {
 // HasAgreedMemo reports whether the counter leg of an exchange signs its memo.
 func (o *Operation) HasAgreedMemo() bool { return o.Extensions.GetValue(ExtensionAgreedMemo) != nil }
 
-// GetExchangeTerms returns the content that the creditor of an exchange signs: the operation
+// GetExchangeTerms returns the content that the creditor of an exchange signs: the core of the operation
 // with the unsigned counter leg as its payload, and with its memo only if HasAgreedMemo.
 func GetExchangeTerms(operation *Operation, leg *CounterLeg) []byte {
 	terms := *operation
@@ -218,5 +241,5 @@ func GetExchangeTerms(operation *Operation, leg *CounterLeg) []byte {
 	// The debtor's node adds these two after the creditor has signed.
 	terms.SetPredecessor(NoPredecessor)
 	terms.Extensions = terms.Extensions.ReplaceValue(ExtensionCredential, nil)
-	return terms.AppendTo(nil)
+	return terms.AppendCore(nil)
 }

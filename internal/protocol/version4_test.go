@@ -58,12 +58,12 @@ func TestMalformedVersion4ExtensionFailsDecoding(t *testing.T) {
 	}
 }
 
-func TestReservedKindFlagFailsDecoding(t *testing.T) {
+func TestDetachableFlagWithoutMemoFailsDecoding(t *testing.T) {
 	transfer := protocoltest.NewTransfer(1, 1, 2, 300, 1000)
 	encoded := transfer.AppendTo(nil)
 	encoded[0] |= 32
 	_, err := codec.Decode(encoded, protocol.ReadOperation)
-	require.ErrorContains(t, err, "operation kind 33 is undefined")
+	require.ErrorContains(t, err, "detachable memo size 0 is below the minimum")
 }
 
 // Release 0.3.0 cannot decode such an attempt, and protocol version 3 executes the marker accordingly.

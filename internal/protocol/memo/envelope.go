@@ -21,10 +21,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// Errors of opening a memo. Neither affects the operation that carries it.
+// Errors of opening a memo. None affects the operation that carries it.
 var (
 	ErrNotAddressed = errors.New("the memo is addressed to other members")
 	ErrUnreadable   = errors.New("the memo cannot be decrypted")
+	// ErrDetached says nothing about the envelope, which other nodes hold.
+	ErrDetached = errors.New("the operation holds only the descriptor of its memo")
 )
 
 // Key decrypts one memo and reveals nothing about any other.
@@ -122,6 +124,8 @@ type envelope struct {
 func parseEnvelope(genesisHash protocol.Hash, operation *protocol.Operation) (envelope, error) {
 	encoded, endOffset := operation.Memo, prefixSizeBytes
 	switch {
+	case operation.LacksEnvelope():
+		return envelope{}, ErrDetached
 	case len(encoded) > 0 && encoded[0] == formatPairwise:
 		endOffset += saltSizeBytes
 	case len(encoded) > 0 && encoded[0] == formatEphemeral:
@@ -164,7 +168,7 @@ func OpenWithKey(genesisHash protocol.Hash, operation *protocol.Operation, key K
 // list. Such a memo would be unreadable when its operation executes, and readable after a later rotation. From protocol
 // version 3 on, it also reports a verifiable envelope for another public key than the creditor's.
 func NamesUnlistedKey(configuration *protocol.Configuration, operation *protocol.Operation) bool {
-	header := operation.Memo
+	header := operation.GetMemoHeader().Prefix
 	if len(header) > 0 && isVerifiableFormat(header[0]) {
 		return configuration.IsVersion3() && namesWrongCreditorKey(configuration, operation)
 	}
@@ -179,7 +183,8 @@ func areGenerationsListed(configuration *protocol.Configuration, operation *prot
 	isListed := func(member protocol.MemberIndex, generation byte) bool {
 		return int(member) < len(configuration.Members) && int(generation) < len(configuration.Members[member].Keys.Memo)
 	}
-	return isListed(operation.Member, operation.Memo[1]) && isListed(operation.GetCounterparty(), operation.Memo[2])
+	header := operation.GetMemoHeader().Prefix
+	return isListed(operation.Member, header[1]) && isListed(operation.GetCounterparty(), header[2])
 }
 
 func checkPlaintextSize(plaintext []byte) error {

@@ -80,9 +80,9 @@ func (e *envelope) getCreditorKey() protocol.PublicKey {
 
 // namesWrongCreditorKey is NamesUnlistedKey for an operation with a verifiable format.
 func namesWrongCreditorKey(configuration *protocol.Configuration, operation *protocol.Operation) bool {
-	parsed, err := parseEnvelope(protocol.Hash{}, operation)
-	return err == nil && (!areGenerationsListed(configuration, operation) ||
-		configuration.Members[parsed.creditor].Keys.Memo[parsed.creditorGeneration] != parsed.getCreditorKey())
+	header := operation.GetMemoHeader()
+	return len(header.CreditorKey) > 0 && (!areGenerationsListed(configuration, operation) ||
+		configuration.Members[operation.GetCounterparty()].Keys.Memo[header.Prefix[2]] != protocol.PublicKey(header.CreditorKey))
 }
 
 // IsWrappedForCreditor reports whether the owner of the public key that a verifiable envelope names recovers key

@@ -128,3 +128,28 @@ func BenchmarkVerifiableEnvelope(b *testing.B) {
 		})
 	}
 }
+
+func TestDescriptorHasTheCreditorKeyOfEveryWellFormedEnvelope(t *testing.T) {
+	f := newVerifiableFixture(t)
+	configuration := f.network.GetCurrentEpoch().Configuration
+	for _, sealed := range f.sealBothFormats(t, invoiceText) {
+		for _, alteredOffset := range []int{0, 1, 2, 140, protocol.MaxMemoBytes - 1} {
+			padded := slices.Concat(sealed.Memo, make([]byte, protocol.MaxMemoBytes))
+			padded[alteredOffset] ^= 2
+			for sizeBytes := 36; sizeBytes <= protocol.MaxMemoBytes; sizeBytes++ {
+				whole := sealed
+				whole.Memo = padded[:sizeBytes]
+				whole.MarkDetachable()
+				detached, expectedKey := whole, []byte{}
+				detached.DetachMemo()
+				if parsed, err := parseEnvelope(protocol.Hash{}, &whole); err == nil && isVerifiableFormat(parsed.format) {
+					expectedKey = new(parsed.getCreditorKey())[:]
+				}
+				require.Equal(t, expectedKey, detached.GetMemoHeader().CreditorKey)
+				require.Equal(t, NamesUnlistedKey(configuration, &whole), NamesUnlistedKey(configuration, &detached))
+				_, err := f.creditor.Open(&detached)
+				require.ErrorIs(t, err, ErrDetached)
+			}
+		}
+	}
+}
