@@ -20,6 +20,7 @@ const (
 	FirstTokenMessageType      MessageType = 112
 	FirstHealthMessageType     MessageType = 144
 	FirstOutboxMessageType     MessageType = 176
+	FirstRepairMessageType     MessageType = 192
 )
 
 // GetRange returns the first message type of t's range.

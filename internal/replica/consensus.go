@@ -105,6 +105,12 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		r.applyEffects(r.sequencer.addOutput(output))
 	}
 	r.applyEffects(effects{envelopes: output.Messages})
+	if len(output.Repair.Turns) > 0 {
+		r.peers.repairer.RequestBlocks(output.Repair.Turns, output.Repair.Held)
+	}
+	for _, block := range output.AcceptedBlocks {
+		r.peers.repairer.AddBlock(block)
+	}
 	if notice := c.lagNotifier.takeDueNotice(now, c.config.Network.GetPeerEpoch(), c.core.IsLagging()); len(notice.Recipients) > 0 {
 		r.send(notice)
 	}

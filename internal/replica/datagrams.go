@@ -11,7 +11,7 @@ func AllowsDatagrams(messageType protocol.MessageType) bool {
 	switch messageType.GetRange() {
 	case protocol.FirstFinalityMessageType:
 		return messageType != TypeLagNotice
-	case protocol.FirstBroadcastMessageType, protocol.FirstFetchMessageType:
+	case protocol.FirstBroadcastMessageType, protocol.FirstFetchMessageType, protocol.FirstRepairMessageType:
 		return true
 	}
 	return messageType == submission.BatchMessageType

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
 )
 
 // Frame is a peer's message before decoding, which the replica skips for a frame that it does not
@@ -44,6 +45,8 @@ func (f EncodedFrame) DecodeMessage() (protocol.Message, error) {
 			return protocol.DecodeMessage(f.Type, f.Payload, readLagNotice)
 		}
 		return finality.DecodeMessage(f.Type, f.Payload)
+	case protocol.FirstRepairMessageType:
+		return repair.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstSubmissionMessageType:
 		return submission.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstFetchMessageType:

@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/votefilter"
 )
 
@@ -37,6 +38,7 @@ type peerHandler struct {
 	voteFilter  *votefilter.Filter
 	voteBatcher *votefilter.Batcher
 	broadcaster *broadcast.Broadcaster
+	repairer    *repair.Repairer
 	deferred    *deferredFrames
 }
 
@@ -54,6 +56,14 @@ func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
 		Network: network, Self: h.self, Signer: config.Core.Signer, Peers: config.Core.Peers, Send: send,
 		GetTime: driver.GetTime, StartTimer: driver.StartTimer, Coder: config.Coder, RunReconstruction: config.RunReconstruction,
 		Deliver: h.deliverBlock, Announce: h.announceBlock, Registerer: config.Registerer, Logger: h.logger,
+	})
+	h.repairer = repair.New(repair.Config{
+		Network: network, Self: h.self, Peers: config.Core.Peers, GetTime: driver.GetTime, Send: send,
+		StartTask: func(run func()) { driver.StartTimer(0, run) }, RunCoding: config.RunReconstruction,
+		Deliver: func(block *protocol.Block, holders []protocol.MemberIndex) {
+			h.deliverHeldBlock(holders[0], block, holders)
+		},
+		CountDrop: driver.CountDrop, Coder: config.RepairCoder, Registerer: config.Registerer,
 	})
 	return h
 }
@@ -91,6 +101,8 @@ func (h *peerHandler) handleMessage(from protocol.MemberIndex, message protocol.
 	switch message.GetType().GetRange() {
 	case protocol.FirstBroadcastMessageType:
 		return h.broadcaster.HandleMessage(from, message)
+	case protocol.FirstRepairMessageType:
+		return h.repairer.HandleMessage(from, message)
 	case protocol.FirstFinalityMessageType:
 		return h.verifyWithinLimit(from, message, h.allowances.getAllowance(from).votes)
 	case protocol.FirstSubmissionMessageType:
@@ -146,8 +158,12 @@ func (h *peerHandler) verifyAndDeliver(from protocol.MemberIndex, message protoc
 	return nil
 }
 
-// deliverBlock verifies a block whose header is verified. An invalid one is its producer's fault.
 func (h *peerHandler) deliverBlock(from protocol.MemberIndex, block *protocol.Block) {
+	h.deliverHeldBlock(from, block, nil)
+}
+
+// deliverHeldBlock verifies a block whose header is verified. An invalid one is its producer's fault.
+func (h *peerHandler) deliverHeldBlock(from protocol.MemberIndex, block *protocol.Block, holders []protocol.MemberIndex) {
 	receivedAt := h.driver.GetTime()
 	if h.driver.HasRecentBlock(block.Hash) {
 		h.driver.CountDrop(dropDuplicateBlock)
@@ -156,7 +172,7 @@ func (h *peerHandler) deliverBlock(from protocol.MemberIndex, block *protocol.Bl
 		h.driver.EnqueuePeerEvent(consensus.InvalidBlockEvent{Hash: block.Hash})
 		return
 	}
-	h.driver.EnqueuePeerEvent(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(&catchup.BlockResponse{Block: block}), ReceivedAt: receivedAt})
+	h.driver.EnqueuePeerEvent(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(&catchup.BlockResponse{Block: block}), ReceivedAt: receivedAt, Holders: holders})
 }
 
 func (h *peerHandler) announceBlock(from protocol.MemberIndex, header *protocol.Header) {

@@ -18,6 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
 )
 
 // Driver provides time, queues, the network and the disk. Its methods are called concurrently, must
@@ -59,12 +60,13 @@ type Config struct {
 	Core   consensus.Config
 	Driver Driver
 	Hooks  Hooks
-	// RunReconstruction is that of broadcast.Config.
+	// RunReconstruction is that of broadcast.Config, and RunCoding of repair.Config.
 	RunReconstruction func(run func())
-	// Coder, Registerer and Logger may be nil.
-	Coder      broadcast.Coder
-	Registerer prometheus.Registerer
-	Logger     *slog.Logger
+	// Coder, RepairCoder, Registerer and Logger may be nil.
+	Coder       broadcast.Coder
+	RepairCoder repair.Coder
+	Registerer  prometheus.Registerer
+	Logger      *slog.Logger
 }
 
 // Replica is one run of one member's protocol logic. Its own methods are safe for concurrent use.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
 )
 
 // On a full uplink, messages leave in the order of their send time plus their slack. Unlike a strict priority, that starves none.
@@ -23,7 +24,7 @@ func GetSlack(self protocol.MemberIndex, message protocol.Message) time.Duration
 		return historySlack
 	case messageRange == protocol.FirstFetchMessageType, isShard && shard.IsRebroadcast:
 		return responseSlack
-	case messageRange == protocol.FirstBroadcastMessageType && (!isShard || shard.Producer == self):
+	case message.GetType() == repair.TypeShard, messageRange == protocol.FirstBroadcastMessageType && (!isShard || shard.Producer == self):
 		return OwnBlockSlack
 	}
 	return 0

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/erasure"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
 )
 
 // The tactics against acknowledged citations and shard repair. The Byzantine members act together in every sync round (see isSyncRound).
@@ -27,6 +29,8 @@ const (
 	// splitPreferences gives each block to just enough honest signers for a hidden notarization, 2Δ after its round starts.
 	// With echoedPreferences, those signers see it acknowledged before the rank timeout and the others after it.
 	splitPreferences
+	// falseRepairRoots responds to repairs with a false Merkle root and a valid proof.
+	falseRepairRoots
 
 	syncAttack      = obstruction | splitSyncRounds | flipAnchors | requestAllRepairs | dropHonestShards
 	echoAttack      = obstruction | toOneSide | atVoteDeadline | flipAnchors | echoedPreferences
@@ -42,6 +46,7 @@ var citationAttacks = map[string]behavior{
 	"echoed-regional":         echoAttack | largeBlocks | requestAllRepairs | dropHonestShards | falseRegionReports,
 	"echoed-threshold":        thresholdAttack | echoedPreferences | falseRegionReports,
 	"echoed-lock":             obstruction | echoedPreferences | flipAnchors | lateLocks | splitPreferences,
+	"false-repairs":           thresholdAttack | fullInventory | falseRegionReports | falseRepairRoots,
 	"sync-lock":               obstruction | splitSyncRounds | lateLocks,
 	"sync-split":              obstruction | splitSyncRounds,
 	"sync-submitters":         syncAttack&^censor | toSubmitters,
@@ -134,6 +139,19 @@ func (m *machine) scheduleLateLock(hidden *hiddenNotarization, recipient protoco
 	m.runAfter(startTime.Sub(m.now)+5*arrivalMargin-m.getMaxDelay(recipient), func() { m.revealNotarization(hidden, recipient) })
 }
 
+func (m *machine) requestEveryRepair() {
+	slot := m.node.Network.GetSlotAt(m.now) + 2
+	if !m.behaviors.hasAny(requestAllRepairs) || slot == m.flood.repairSlot {
+		return
+	}
+	request := &repair.Request{}
+	for _, producer := range m.getEpoch().GetSlotProducers(slot) {
+		request.Turns = append(request.Turns, protocol.Turn{Slot: slot, Producer: producer})
+	}
+	m.flood.repairSlot = slot
+	m.sendMessage(m.selectHonest(m.getEpoch().Signers), request)
+}
+
 // isSyncRound is true for every third round, and at most once in four slots.
 func isSyncRound(round protocol.Round) bool {
 	period := protocol.Slot(max(4, 3*round.GetStride()))
@@ -146,4 +164,13 @@ func getNextSyncRound(schedule *protocol.Schedule, slot protocol.Slot) protocol.
 		round = schedule.GetRound(round.LastSlot + 1)
 	}
 	return round
+}
+
+// falsifyShard returns shard with a valid proof under another root.
+func (n *Node) falsifyShard(shard *repair.Shard) *repair.Shard {
+	epoch, _ := n.network.Load().GetEpoch(shard.Anchor.View.Epoch) // This node has accepted the block.
+	// A tree in memory has no read errors.
+	tree, _ := erasure.BuildTree(slices.Repeat([][]byte{shard.Data}, len(epoch.Signers)))
+	proof, _ := tree.ProveShard(slices.Index(epoch.Signers, n.config.Self))
+	return &repair.Shard{Header: shard.Header, Root: tree.Root, Proof: proof, Data: shard.Data}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
 )
@@ -17,4 +18,5 @@ import (
 var optionalMessageTypes = []protocol.MessageType{
 	typeTokens, typeTokenProof, signerhealth.TypeReport, backfill.TypeRequest, backfill.TypeResponse, backfill.TypeCertificateRequest, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
 	submission.QuotaMessageType, replica.TypeLagNotice, outboxservice.TypeAnnouncements, outboxservice.TypeConfirmation,
+	repair.TypeRequest, repair.TypeShard,
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
@@ -19,7 +20,7 @@ const maxUnscheduledFrameBytes = 32 << 10
 // about as much as its decryption did, and a whole region waits for its relay. Only the reconstruction waits.
 func needsPermit(messageType protocol.MessageType, sizeBytes int) bool {
 	switch messageType.GetRange() {
-	case protocol.FirstFinalityMessageType:
+	case protocol.FirstFinalityMessageType, protocol.FirstRepairMessageType:
 		return false
 	case protocol.FirstBroadcastMessageType:
 		return messageType == broadcast.TypeBlock && sizeBytes > maxUnscheduledFrameBytes
@@ -58,7 +59,7 @@ func selectLane(message protocol.Message) transport.Lane {
 		return transport.LaneHistory
 	}
 	_, isAnchor := message.(*catchup.AnchorResponse)
-	isRequest := catchup.IsRequest(messageType) || messageType == broadcast.TypeRepairRequest
+	isRequest := catchup.IsRequest(messageType) || messageType == broadcast.TypeRepairRequest || messageType == repair.TypeRequest
 	if isAnchor || isRequest || messageType.GetRange() == protocol.FirstFinalityMessageType {
 		return transport.LaneControl
 	}
