@@ -120,7 +120,7 @@ func TestClientBatchesShareMessagesAndStayUnchanged(t *testing.T) {
 		h.router.AddBatch(batch)
 	}
 	h.router.Advance(h.now)
-	for _, expectedCount := range []int{1, 2, 2, 2} { // No block arrives, so each round fails.
+	for _, expectedCount := range []int{1, 4, 4, 4} { // No block arrives, so each round fails.
 		var envelopes []protocol.Envelope
 		for len(envelopes) == 0 {
 			envelopes = h.router.Advance(h.router.GetDeadline())
