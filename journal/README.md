@@ -52,6 +52,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Expiry markers](expiry-markers.md)
 - [Expiry as an outcome](expiry-as-outcome.md)
 - [Dated IDs](dated-ids.md)
+- [Operations that are admitted on version 3 and execute on version 4](operations-across-the-activation.md)
 - [The answer for an attempt in a history gap](unknown-outcomes.md)
 - [Order of a request's rows](row-order.md), superseded by [sequences](sequences.md)
 - [Entry counts](entry-counts.md)

@@ -39,4 +39,4 @@ Refusing such a row at its admission was rejected, because a released command re
 On real processes, `audit` then failed on an honest ledger: the log has no batch references, so the replay paid a transfer that had got `FF01`. The replay now gives such an entry its earliest
 possible reference. For the same reason, my first rule was wrong to record only transfers that cite version 3. Every unchecked transfer whose expiry fits such a batch is recorded.
 
-**Open.** The router cites the activating block in all of its batches, so by reasoning a plain transfer of version 4 can get `FF01` too while an older transfer is pending at its node.
+This design also rejected plain transfers. [They now state a credential](operations-across-the-activation.md), which replaced the version in the log.

@@ -40,7 +40,7 @@ Seeds 0 to 1,499 showed five. Each has a scenario that failed before its fix.
 | A suspended member's batch gave a paid ID an expired entry after the duplicate window. | A batch without authority is refused if it has other content for a known ID. |
 | So did a batch that version 3 admitted, in a replay after the activation. | Its expired operations count in the check of used IDs. |
 | A file reported a row as rejected while its retry was reserved. | The wait for decisions uses the retry's ID. |
-| A transfer of version 3 whose ID is dated over an hour ahead got no outcome. | It stays pending until its entry is possible. Beyond 25 hours it still gets none. |
+| A transfer of version 3 whose ID is dated over an hour ahead got no outcome. | It first stayed pending until its entry was possible, for up to 25 hours. It is now [exempt](operations-across-the-activation.md). |
 
 Ten of seeds 1,500 to 4,999 then failed. The causes are inferred from their logs.
 

@@ -20,6 +20,26 @@ type Credential struct {
 	NodeData string
 }
 
+// ExtensionVersion3Credential holds the Credential of a transfer that a node admits in protocol version 3, which lacks
+// ExtensionCredential. That version ignores this tag in a transfer. See journal/operations-across-the-activation.md.
+const ExtensionVersion3Credential = ExtensionAgreedMemo
+
+// The credentials of no named token. They occur only until one maximum lifetime after the activation of protocol version 4.
+var (
+	// UnattributedCredential is implied by an operation or counter leg of version 3 that states no credential.
+	UnattributedCredential = Credential{}
+	// RootCredential distinguishes the operations of the root token from those.
+	RootCredential = Credential{NameHash: [8]byte{1}}
+)
+
+// GetCredential returns the encoded Credential that o states, or nil.
+func (o *Operation) GetCredential() []byte {
+	if encoded := o.Extensions.GetValue(ExtensionCredential); encoded != nil || o.Kind != KindTransfer {
+		return encoded
+	}
+	return o.Extensions.GetValue(ExtensionVersion3Credential)
+}
+
 // NewCredential returns the credential of a token without NodeData.
 func NewCredential(tokenName string, ledgerSize uint64) Credential {
 	hash := sha256.Sum256([]byte("lindqvist/token-name/" + tokenName))

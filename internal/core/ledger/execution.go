@@ -17,8 +17,9 @@ type execution struct {
 	referenceTimeMs int64
 	// fingerprintKeys concatenates the keys that the chain block has written to tableFingerprints.
 	fingerprintKeys []byte
-	// activationSlot is the result of findActivationSlot.
-	activationSlot protocol.Slot
+	// activationSlot and maxVersion3ExpiryMs are the results of Summary.findActivationSlot and Summary.GetMaxVersion3ExpiryMs.
+	activationSlot      protocol.Slot
+	maxVersion3ExpiryMs int64
 	// earlyBatches has the deferred batches of the chain block by their buffer keys, of which tableBufferedBatches has none.
 	earlyBatches map[string]BufferedBatch
 	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
@@ -45,7 +46,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 		e.firstVersion3Slot = target.Records.GetFirstVersion3Slot(target.Checkpoint.Slot, target.FirstPosition)
 		e.ignoresMarkerKeys = HasOnlyVersion3Entries(e.firstVersion3Slot, e.windowStart)
 	}
-	e.activationSlot = e.findActivationSlot()
+	e.activationSlot, e.maxVersion3ExpiryMs = target.findActivationSlot(network), target.GetMaxVersion3ExpiryMs(network)
 	e.cursor.blocks = target.Blocks
 	if err := e.releaseOverdue(); err != nil {
 		return err

@@ -18,6 +18,12 @@ func IsDatedAhead(id protocol.OperationID, maxExpiryMs int64) bool {
 	return isDated && timeMs > maxExpiryMs
 }
 
+// HasPrematureID is IsDatedAhead for operation in protocol version 4. Version 3 ignored the time of an ID, so an operation that
+// it can have admitted is exempt.
+func HasPrematureID(operation *protocol.Operation, maxExpiryMs, maxVersion3ExpiryMs int64) bool {
+	return operation.ExpiresAtMs > maxVersion3ExpiryMs && IsDatedAhead(operation.ID, maxExpiryMs)
+}
+
 func (e *execution) isLate(operation *protocol.Operation) bool {
 	return operation.ExpiresAtMs < e.timeMs
 }
@@ -31,7 +37,7 @@ func (e *execution) checkAdmission(batch *protocol.Batch, operation *protocol.Op
 	switch {
 	case isLate && (!configuration.IsVersion4() || e.timeMs > GetLateDeadlineMs(e.network, batch.Reference)):
 		return protocol.OutcomeExpired
-	case operation.ExpiresAtMs > maxExpiryMs, configuration.IsVersion4() && IsDatedAhead(operation.ID, maxExpiryMs):
+	case operation.ExpiresAtMs > maxExpiryMs, configuration.IsVersion4() && HasPrematureID(operation, maxExpiryMs, e.maxVersion3ExpiryMs):
 		return protocol.OutcomeLifetimeExceeded
 	case !isReferenceKnown && (!isLate || batch.Reference.Slot >= e.layer.Checkpoint.Slot):
 		return protocol.OutcomeUnknownReference

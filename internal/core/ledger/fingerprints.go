@@ -84,7 +84,7 @@ func (e *execution) applyTransfer(operation *protocol.Operation) protocol.Outcom
 		key := encodeMemberKey(operation.Member, outdatedKeyDigest[:])
 		e.replaceFingerprintWrites(key, e.layer.Records.getFingerprintWrites(key), fingerprintWrites{lastSlot: e.layer.Checkpoint.Slot})
 	}
-	if e.mayExecuteVersion3Batch() && !outcome.IsRejection() {
+	if e.timeMs <= e.maxVersion3ExpiryMs && !outcome.IsRejection() {
 		e.recordPublicFields(checkedRowPrefix, operation)
 	}
 	return outcome

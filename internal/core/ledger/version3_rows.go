@@ -12,22 +12,8 @@ import (
 // The first byte of a digest of public fields. Both differ from those of protocol.GetReturnDigest and outdatedKeyDigest.
 const (
 	checkedRowPrefix       = 0xff // A transfer with a fingerprint.
-	version3TransferPrefix = 0xfd // A transfer without one, whose expiry a batch of version 3 can have.
+	version3TransferPrefix = 0xfd // A transfer without one, for which MayBeUnattributed holds.
 )
-
-// findActivationSlot returns the last slot of protocol version 3, or 0 unless the ledger has changed from that version to version 4.
-func (e *execution) findActivationSlot() protocol.Slot {
-	if !e.layer.Configuration.IsVersion4() || e.network.Configuration.IsVersion4() {
-		return 0
-	} else if stored := e.layer.Records.GetNumber(tableFingerprintTotals, activationSlotKey); stored > 0 {
-		return protocol.Slot(stored)
-	}
-	return e.layer.Records.getLastEntrySlot() // The entry that enacted the activation.
-}
-
-func (e *execution) mayExecuteVersion3Batch() bool {
-	return e.activationSlot > 0 && e.timeMs <= e.network.GetSlotTimeMs(e.activationSlot)+e.network.Timing.MaxLifetimeMs
-}
 
 // encodePublicFieldsKey returns the key in tableFingerprints for the creditor, amount and currency of transfer.
 func encodePublicFieldsKey(prefix byte, transfer *protocol.Operation) string {
@@ -45,16 +31,15 @@ func (e *execution) recordPublicFields(prefix byte, transfer *protocol.Operation
 	e.replaceFingerprintWrites(key, writes, fingerprintWrites{lastSlot: e.layer.Checkpoint.Slot})
 }
 
-// applyUncheckedTransfer is applyPostings for a transfer without a fingerprint, unless the transfer was signed before the
-// activation and a row that may equal it has been paid since.
+// applyUncheckedTransfer is applyPostings for a transfer without a fingerprint, unless the transfer is unattributed
+// and a row that may equal it has been paid since the activation.
 func (e *execution) applyUncheckedTransfer(transfer *protocol.Operation) protocol.Outcome {
-	activationMs := e.network.GetSlotTimeMs(e.activationSlot)
-	if e.activationSlot == 0 || transfer.ExpiresAtMs > activationMs+e.network.Timing.MaxLifetimeMs {
+	if !MayBeUnattributed(transfer, e.maxVersion3ExpiryMs) {
 		return e.applyPostings(transfer)
 	}
 	// Only the limit on the count can evict a fingerprint while such a transfer is unexpired.
 	records, rowKey := e.layer.Records, encodePublicFieldsKey(checkedRowPrefix, transfer)
-	if e.referenceTimeMs <= activationMs &&
+	if e.citesVersion3() &&
 		(records.getFingerprintWrites(rowKey).lastSlot > 0 || records.GetNumber(tableFingerprintTotals, evictedSlotKey) > 0) {
 		return protocol.OutcomeOutdatedFingerprint
 	}
@@ -67,6 +52,6 @@ func (e *execution) applyUncheckedTransfer(transfer *protocol.Operation) protoco
 
 // hasVersion3PaymentAfter reports whether a transfer of version 3 that may equal row was paid after checkedSlot.
 func (e *execution) hasVersion3PaymentAfter(row *protocol.Operation, checkedSlot protocol.Slot) bool {
-	return e.activationSlot > 0 && checkedSlot <= e.activationSlot+e.network.Timing.CountSlots(e.network.Timing.MaxLifetimeMs) &&
+	return e.network.GetSlotTimeMs(checkedSlot) <= e.maxVersion3ExpiryMs &&
 		e.layer.Records.getFingerprintWrites(encodePublicFieldsKey(version3TransferPrefix, row)).lastSlot > checkedSlot
 }

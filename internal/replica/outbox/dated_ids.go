@@ -45,10 +45,21 @@ func (e *UnverifiableIDError) Error() string {
 
 func (e *UnverifiableIDError) Unwrap() error { return e.Missing }
 
-// checkIDTime refuses an ID that gets no position in a batch whose expiries are at most maxExpiryMs.
-func checkIDTime(configuration *protocol.Configuration, id protocol.OperationID, maxExpiryMs int64) error {
-	if !configuration.IsVersion4() || !ledger.IsDatedAhead(id, maxExpiryMs) {
+func (m *Machine) hasPrematureID(operation *protocol.Operation, maxExpiryMs int64) bool {
+	return m.final.Configuration.IsVersion4() && ledger.HasPrematureID(operation, maxExpiryMs, m.final.GetMaxVersion3ExpiryMs(m.config.Network))
+}
+
+// checkIDTime refuses an ID that is dated after maxExpiryMs, the latest expiry of its batch, unless that batch cites a block of
+// protocol version 3. The error is not permanent while an attempt that another node admitted in that version can pay.
+func (m *Machine) checkIDTime(head *ledger.Summary, id protocol.OperationID, maxExpiryMs int64) error {
+	if !head.Configuration.IsVersion4() || !ledger.IsDatedAhead(id, maxExpiryMs) {
 		return nil
+	}
+	if maxVersion3ExpiryMs := head.GetMaxVersion3ExpiryMs(m.config.Network); maxExpiryMs <= maxVersion3ExpiryMs {
+		return nil
+	} else if m.getFinalTimeMs() <= maxVersion3ExpiryMs {
+		return fmt.Errorf("%w: id %s is a UUID of version 7 with a time after %s; only an attempt from before protocol version 4 can pay it, until %s",
+			ErrUndetermined, id, formatTime(maxExpiryMs), formatTime(maxVersion3ExpiryMs))
 	}
 	timeMs, _ := protocol.GetIDTimeMs(id)
 	return fmt.Errorf("%w: %s is a UUID of version 7 with the time %s, expected at most %s", ErrIDAhead, id, formatTime(timeMs), formatTime(maxExpiryMs))
@@ -57,7 +68,7 @@ func checkIDTime(configuration *protocol.Configuration, id protocol.OperationID,
 // checkOwnIDTime is checkIDTime for an operation that the node signs. Like checkAttemptExpiry, it gives a permanent error
 // only if no node with a later checkpoint can have accepted id.
 func (m *Machine) checkOwnIDTime(id protocol.OperationID, times ledgerTimes) error {
-	err := checkIDTime(m.final.Configuration, id, times.maxExpiryMs)
+	err := m.checkIDTime(m.final, id, times.maxExpiryMs)
 	if err != nil && !ledger.IsDatedAhead(id, m.config.GetTime().UnixMilli()+m.config.Network.Timing.MaxLifetimeMs) {
 		return fmt.Errorf("%w: the time of id %s is beyond the maximum lifetime of this node's last checkpoint", ErrUndetermined, id)
 	}

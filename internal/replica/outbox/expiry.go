@@ -43,7 +43,7 @@ func (m *Machine) canResendLate(passed *record) bool {
 		return false
 	}
 	if maxExpiryMs := network.GetSlotTimeMs(batch.Reference.Slot) + network.Timing.MaxLifetimeMs; passed.operation.ExpiresAtMs > maxExpiryMs ||
-		ledger.IsDatedAhead(passed.operation.ID, maxExpiryMs) {
+		m.hasPrematureID(passed.operation, maxExpiryMs) {
 		return false
 	}
 	deadlineMs := ledger.GetLateDeadlineMs(m.config.Network, batch.Reference)

@@ -22,8 +22,6 @@ const (
 	itemTypeBatch
 	// itemTypeOperationAfterCutoff has Item.knownCutoffMs before the operation. It occurs only in protocol version 4.
 	itemTypeOperationAfterCutoff
-	// itemTypeVersion4Operation is itemTypeOperation with Item.isVersion4.
-	itemTypeVersion4Operation
 )
 
 // Item is either an operation that the node signs, or a client's batch with the indexes of the
@@ -35,8 +33,6 @@ type Item struct {
 	indexes   []int
 	// knownCutoffMs is Machine.getCutoffMs when the machine logs operation, and later when it releases the item to the router.
 	knownCutoffMs int64
-	// isVersion4 is that of the record of operation.
-	isVersion4 bool
 	// lateDeadlineMs is set for a batch of expired operations, which is not logged. The router resends it until that ledger time.
 	lateDeadlineMs int64
 
@@ -50,8 +46,6 @@ func (i Item) appendTo(buffer []byte) []byte {
 	switch {
 	case i.batch != nil:
 		buffer = codec.AppendUint(buffer, itemTypeBatch)
-	case i.knownCutoffMs == 0 && i.isVersion4:
-		return i.operation.AppendTo(codec.AppendUint(buffer, itemTypeVersion4Operation))
 	case i.knownCutoffMs == 0:
 		return i.operation.AppendTo(codec.AppendUint(buffer, itemTypeOperation))
 	default:
@@ -74,14 +68,14 @@ func decodeLogRecord(payload []byte) ([]Item, error) {
 			reader.Fail("format version is %d, expected %d", version, logFormatVersion)
 		}
 		for reader.HasMore() {
-			if itemType := reader.ReadBounded("item type", itemTypeVersion4Operation); itemType != itemTypeBatch {
+			if itemType := reader.ReadBounded("item type", itemTypeOperationAfterCutoff); itemType != itemTypeBatch {
 				var knownCutoffMs int64
 				if itemType == itemTypeOperationAfterCutoff {
 					knownCutoffMs = readCutoffMs(reader)
 				}
 				// Release 0.2.0 could log an attempt with oversized extensions, which it never sent.
 				if operation := protocol.ReadOversizedOperation(reader); operation.CheckExtensionsSize() == nil {
-					items = append(items, Item{operation: &operation, knownCutoffMs: knownCutoffMs, isVersion4: itemType != itemTypeOperation})
+					items = append(items, Item{operation: &operation, knownCutoffMs: knownCutoffMs})
 				}
 				continue
 			}
@@ -251,7 +245,7 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 	}
 	if err = m.sweepRecords(true); err == nil {
 		m.cancelCutOffRecords()
-		m.checkVersion3Attempts()
+		m.checkUnattributed()
 		m.startRequest(request)
 	}
 	m.metrics.setBacklog(&m.backlog, &m.blocked)
@@ -262,7 +256,6 @@ func (m *Machine) restoreItem(item Item, request *orderedRequest) {
 	if operation := item.operation; item.batch == nil {
 		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), knownCutoffMs: item.knownCutoffMs}
 		logged.holder = request.selectHolder(operation)
-		logged.isVersion4 = item.isVersion4
 		restored := m.restoreRecord(logged)
 		request.addRow(logged, restored)
 		switch {

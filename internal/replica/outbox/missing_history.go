@@ -74,7 +74,7 @@ func (m *Machine) buildLogItems(records []*record) (items []Item, sizeBytes int)
 	hasItem := map[*protocol.Batch]bool{}
 	for _, pending := range records {
 		if batch := pending.batch; batch == nil {
-			items = append(items, Item{operation: pending.operation, knownCutoffMs: pending.knownCutoffMs, isVersion4: pending.isVersion4, isHeld: true})
+			items = append(items, Item{operation: pending.operation, knownCutoffMs: pending.knownCutoffMs, isHeld: true})
 			sizeBytes += pending.operation.GetMaxSizeBytes()
 		} else if !hasItem[batch] {
 			item := Item{batch: batch, isHeld: true}

@@ -21,8 +21,6 @@ type record struct {
 	batch        *protocol.Batch // Nil if the node signs the operation.
 	// knownCutoffMs is Machine.getCutoffMs at the admission of an operation that the node signs.
 	knownCutoffMs int64
-	// isVersion4 is set if such an operation was admitted in protocol version 4 or later.
-	isVersion4 bool
 
 	// holder is the request that has not released the operation to the router yet, or nil.
 	holder *orderedRequest
@@ -192,7 +190,7 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	if checksAll {
 		m.cancelCutOffRecords()
 	}
-	m.checkVersion3Attempts()
+	m.checkUnattributed()
 	m.adoptForwarded(forwarded)
 	m.pruneAnnouncements()
 	m.advanceSequences()

@@ -201,9 +201,9 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if isCharged(*operation) {
 		m.chargeAdmission(1, attempt.sizeBytes)
 	}
-	m.setAttemptVersion(attempt, s)
+	m.trackUnattributed(operation, s)
 	added := m.addRecord(attempt)
-	m.appendItem(Item{operation: operation, knownCutoffMs: attempt.knownCutoffMs, isVersion4: attempt.isVersion4, isHeld: added.holder != nil})
+	m.appendItem(Item{operation: operation, knownCutoffMs: attempt.knownCutoffMs, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation.GetAttempt()}, record: added, submitted: operation}
 }
 

@@ -61,7 +61,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 	firstAttempts := map[protocol.OperationID]*protocol.Operation{}
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
-		expiryErr := checkIDTime(head.Configuration, operation.ID, maxExpiryMs)
+		expiryErr := m.checkIDTime(head, operation.ID, maxExpiryMs)
 		// An operation that has expired still needs its entry. In protocol version 3, only the debtor's node can write that.
 		if operation.ExpiresAtMs >= min(minExpiryMs, maxExpiryMs+1) || (!head.Configuration.IsVersion4() && batch.Member != m.config.Self) {
 			expiryErr = cmp.Or(checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs), expiryErr)
@@ -84,7 +84,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 			result, isAttempt = Result{Err: fmt.Errorf("id %s: %w", operation.ID, ErrIDCollision)}, false
 		}
 		// The node signs such an operation itself, so the batch's reference does not matter.
-		isAdopted := operation.ExpiresAtMs < minExpiryMs && m.canSignExpiry(operation)
+		isAdopted := operation.ExpiresAtMs < minExpiryMs && m.canSignExpiry(operation) && !m.hasPrematureID(operation, m.getLedgerTimes().maxExpiryMs)
 		switch {
 		case isAttempt && (expiryErr == nil || isAdopted):
 			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation

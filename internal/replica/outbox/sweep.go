@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -100,10 +99,6 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool, late *lateWor
 	isEnded, isPassed := entries.hasEnded(operation), m.isPassed(operation)
 	isUnknown := isPassed && !entries.CoversLifetime(m.config.Network, operation)
 	facts := m.collectFacts(operation, State{Operation: operation}, &entries, hasHistoryGap)
-	// Only an attempt that was admitted before protocol version 4 can have such an ID. One that is ahead by less than the
-	// duplicate window, as with a wrong time zone, stays pending until its entry is possible.
-	maxIDTimeMs := m.getLedgerTimes().maxExpiryMs + m.config.Network.Timing.DuplicateWindowMs
-	isDatedAhead := m.final.Configuration.IsVersion4() && ledger.IsDatedAhead(operation.ID, maxIDTimeMs)
 	mustWait := !facts.isCurrent || facts.hasHistoryGap
 	pending.isCanceled, pending.awaitsHistory = isEnded && state.Status == StatusExpired && !state.HasPosition(), false
 	switch {
@@ -122,7 +117,7 @@ func (m *Machine) checkRecord(pending *record, hasHistoryGap bool, late *lateWor
 	case !isPassed && !isEnded:
 	case mustWait:
 		pending.awaitsHistory = facts.hasHistoryGap
-	case facts.hasMarker, m.isRemoved(operation.Member), isDatedAhead:
+	case facts.hasMarker, m.isRemoved(operation.Member):
 		return writeExpiry, nil
 	case m.requestExpiry(pending, late):
 	case !needsMarker(operation.Kind), m.needsNewSignature(pending.batch):

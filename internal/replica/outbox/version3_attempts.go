@@ -7,8 +7,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// A file's row that was admitted in protocol version 3 has no fingerprint. Execution recognizes such a transfer by a batch that
-// cites a block of that version, so the router cites no later one while any is pending. See journal/bug-row-pending-at-activation.md.
+// Execution recognizes an unattributed operation by a batch that cites a block of protocol version 3, so the router cites no later
+// block while any is pending. The node's other operations state a credential. See journal/operations-across-the-activation.md.
 
 // MarkAsVersion3 applies SubmitOptions.MayPredateVersion4 to s, before the first PrepareRows. The operations are then admitted as
 // in version 3, even if the activation precedes that.
@@ -20,21 +20,21 @@ func (m *Machine) MarkAsVersion3(s *Submission) {
 	}
 }
 
-// setAttemptVersion sets record.isVersion4 of a new attempt of s.
-func (m *Machine) setAttemptVersion(attempt *record, s *Submission) {
-	attempt.isVersion4 = m.final.Configuration.IsVersion4() && !s.mayPredateVersion4
-	if !attempt.isVersion4 && attempt.operation.Kind == protocol.KindTransfer {
+// trackUnattributed sets Router.hasVersion3Attempts if the new attempt operation needs it.
+func (m *Machine) trackUnattributed(operation *protocol.Operation, s *Submission) {
+	if s.mayPredateVersion4 && ledger.MayBeUnattributed(operation, s.times.maxExpiryMs) {
 		m.router.hasVersion3Attempts.Store(true)
 	}
 }
 
-// checkVersion3Attempts clears Router.hasVersion3Attempts once no transfer from before the activation can pay.
-func (m *Machine) checkVersion3Attempts() {
+// checkUnattributed clears Router.hasVersion3Attempts once the node has no unattributed operation to sign.
+func (m *Machine) checkUnattributed() {
 	if !m.final.Configuration.IsVersion4() || !m.router.hasVersion3Attempts.Load() {
 		return
 	}
+	maxVersion3ExpiryMs := m.final.GetMaxVersion3ExpiryMs(m.config.Network)
 	for _, pending := range m.records {
-		if pending.batch == nil && !pending.isVersion4 && pending.operation.Kind == protocol.KindTransfer && !m.isPassed(pending.operation) {
+		if pending.batch == nil && ledger.MayBeUnattributed(pending.operation, maxVersion3ExpiryMs) && !m.isPassed(pending.operation) {
 			return
 		}
 	}

@@ -95,8 +95,8 @@ func (b *bulkRequest) takeOperations() []protocol.Operation {
 // submitBulk returns one result per item.
 func (s *server) submitBulk(request *http.Request, bulk *bulkRequest) []outbox.Result {
 	operations := bulk.takeOperations()
-	options := s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal)
-	options.After, options.MayPredateVersion4 = bulk.options.after, bulk.readiness.mayPredateVersion4
+	options := s.beginSubmission(request, operations, bulk.options, bulk.readiness)
+	options.After = bulk.options.after
 	options.Authorize = bulk.postponeLaterTransfers(operations, options.Authorize)
 	results := s.Submissions.Submit(request.Context(), operations, options)
 	if len(results) < len(bulk.itemErrors) {

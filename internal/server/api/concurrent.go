@@ -52,8 +52,7 @@ func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Req
 		}
 	}
 	operations := bulk.takeOperations()
-	submitOptions := s.beginSubmission(request, operations, bulk.options, bulk.readiness.refusal)
-	submitOptions.MayPredateVersion4 = bulk.readiness.mayPredateVersion4
+	submitOptions := s.beginSubmission(request, operations, bulk.options, bulk.readiness)
 	s.Submissions.SubmitConcurrently(request.Context(), operations, submitOptions, writeUnlessUndecided, flushResults)
 	s.repeatAfterCommits(request.Context(), bulk.options, func() bool {
 		for index, result := range undecided {

@@ -42,6 +42,8 @@ func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (proto
 		operation, err = b.sealCheckedTransfer(operation, client.DuplicateCheck{Origin: duplicatecheck.ReleasedCommandOrigin})
 		b.requestErr = cmp.Or(b.requestErr, err)
 		return operation, err
+	} else if err == nil && b.server.mayAdmitVersion3Expiry() {
+		markAsPlain(&operation)
 	}
 	return b.server.sealMemo(operation, err)
 }

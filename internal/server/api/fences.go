@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -18,12 +17,62 @@ import (
 // or the token could submit nothing.
 var errNoFence = errors.New("this node has signed no fence")
 
+var rootCredential = protocol.RootCredential.AppendTo(nil)
+
 // encodeCredential returns the credential for the operations of token, or nil if they carry none.
 func (s *server) encodeCredential(token *tokenstore.Token) []byte {
 	if token.IsRoot() || !s.Store.GetHead().Configuration.IsVersion4() {
 		return nil
 	}
 	return s.Tokens.EncodeCredential(token)
+}
+
+// mayAdmitVersion3Expiry reports whether a new operation can have an expiry that protocol version 3 has admitted too.
+func (s *server) mayAdmitVersion3Expiry() bool {
+	return s.Store.MayPredateVersion4(s.Store.GetHead().Checkpoint.Slot)
+}
+
+// markAsPlain reserves the protocol.ExtensionVersion3Credential of transfer, which has no duplicate check, for attributeOperations.
+func markAsPlain(transfer *protocol.Operation) {
+	transfer.Extensions = transfer.Extensions.ReplaceValue(protocol.ExtensionVersion3Credential, rootCredential)
+}
+
+// mayHoldUncheckedRows reports whether request has the form in which the file commands of releases up to 0.3.0 send or repeat rows.
+func mayHoldUncheckedRows(request *http.Request) bool {
+	return request.URL.Path == "/v1/transfers/bulk" && request.URL.Query().Get("omit_memos") == "true"
+}
+
+// attributeOperations gives operations the credential of token. With mayPredateVersion4, only those of markAsPlain get one,
+// and the others stay unattributed. See journal/operations-across-the-activation.md.
+func (s *server) attributeOperations(request *http.Request, operations []protocol.Operation, mayPredateVersion4 bool) {
+	token := getToken(request)
+	var credential, version3Credential []byte
+	switch {
+	case mayPredateVersion4 && mayHoldUncheckedRows(request):
+	case mayPredateVersion4 && token.IsRoot():
+		return
+	case mayPredateVersion4:
+		version3Credential = token.GetCredential().AppendTo(nil)
+	case token.IsRoot() && s.mayAdmitVersion3Expiry():
+		credential = rootCredential
+	default:
+		credential = s.encodeCredential(token)
+	}
+	for index := range operations {
+		if operation := &operations[index]; operation.GetCredential() != nil {
+			operation.Extensions = operation.Extensions.ReplaceValue(protocol.ExtensionVersion3Credential, version3Credential)
+		}
+	}
+	addCredential(operations, credential)
+}
+
+// encodeCounterCredential is encodeCredential for a counter leg. A leg of the root token states a credential only while a fence
+// would end it without one.
+func (s *server) encodeCounterCredential(token *tokenstore.Token) []byte {
+	if token.IsRoot() && s.mayAdmitVersion3Expiry() && (tokenLedger{s}).IsFenced(protocol.UnattributedCredential) {
+		return rootCredential
+	}
+	return s.encodeCredential(token)
 }
 
 // addCredential sets the protocol.ExtensionCredential of operations, unless credential is nil.
@@ -71,6 +120,9 @@ func (s *server) fenceName(ctx context.Context, name string, revocationIDs []pro
 	for {
 		expiresAtMs := s.newRevocationExpiryMs()
 		operations := slices.Insert(s.buildRevocations(expiresAtMs, revocationIDs), 0, s.buildFence(credential, expiresAtMs))
+		if s.mayHaveUnattributedOperations(name) {
+			operations = append(operations, s.buildFence(protocol.UnattributedCredential, expiresAtMs))
+		}
 		results, err := s.finalizeRevocations(ctx, operations)
 		if errors.Is(err, outbox.ErrNoPaymentKey) {
 			return errNoFence
@@ -87,25 +139,27 @@ func (s *server) fenceName(ctx context.Context, name string, revocationIDs []pro
 	}
 }
 
-// checkVersion3OperationsEnded fails while an operation or counter leg that a token with name requested in protocol version 3 can pay
-// in version 4. Those carry no credential, so only their expiry or a cutoff ends them.
-func (s *server) checkVersion3OperationsEnded(name string) error {
+// mayHaveUnattributedOperations reports whether an operation or counter leg without a credential, which a token with name requested
+// in protocol version 3, can still pay in version 4.
+func (s *server) mayHaveUnattributedOperations(name string) bool {
 	head, activation := s.Store.GetHead(), s.Store.GetLastVersion3Checkpoint()
-	activationMs := s.Network.GetSlotTimeMs(activation.Slot)
-	maxExpiryMs := activationMs + s.Network.Timing.MaxLifetimeMs
-	hasCutoff := head.Governance.GetMemberTimes(s.Self).CutoffAtMs > activationMs
-	if activation.Slot == 0 || hasCutoff || s.Network.GetSlotTimeMs(head.Checkpoint.Slot) > maxExpiryMs {
-		return nil
+	hasCutoff := head.Governance.GetMemberTimes(s.Self).CutoffAtMs > s.Network.GetSlotTimeMs(activation.Slot)
+	if activation.Slot == 0 || hasCutoff || !s.mayAdmitVersion3Expiry() || head.Records.IsFenced(s.Self, protocol.UnattributedCredential) {
+		return false
 	}
 	couldSubmit := func(token *tokenstore.Token) bool {
 		return token.GetName() == name && token.HasScope(client.ScopeSubmit) && token.GetCredential().LedgerSize < activation.LedgerSize
 	}
-	if s.isOnlyNode() && !slices.ContainsFunc(s.Tokens.ListTokens(), couldSubmit) { // Another node can have further tokens with name.
+	return !s.isOnlyNode() || slices.ContainsFunc(s.Tokens.ListTokens(), couldSubmit) // Another node can have further tokens with name.
+}
+
+// checkVersion3OperationsEnded fails if a revocation of name has not ended the unattributed operations, because fenceName returned errNoFence.
+func (s *server) checkVersion3OperationsEnded(name string) error {
+	if !s.mayHaveUnattributedOperations(name) {
 		return nil
 	}
 	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
-		"token %q is revoked, but any payment or counter leg that it requested before protocol version 4 can pay until %s; "+
-			"repeat the request after that time, or revoke the payment key first", name, time.UnixMilli(maxExpiryMs).UTC().Format(time.RFC3339Nano))
+		"token %q is revoked, but what it requested before protocol version 4 may still pay; repeat the request at a node that has the payment key", name)
 }
 
 // republishFences submits the fences that the ledger lacks: after a stall or a lost outbox, or for a node without a payment key.

@@ -14,9 +14,11 @@ import (
 )
 
 // beginSubmission is beginSignedSubmission for operations that the node will sign. It adds the token's credential to them.
-func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error) outbox.SubmitOptions {
-	addCredential(operations, s.encodeCredential(getToken(request)))
-	return s.beginSignedSubmission(request, operations, options, refusal)
+func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, readiness readiness) outbox.SubmitOptions {
+	s.attributeOperations(request, operations, readiness.mayPredateVersion4)
+	submitOptions := s.beginSignedSubmission(request, operations, options, readiness.refusal)
+	submitOptions.MayPredateVersion4 = readiness.mayPredateVersion4
+	return submitOptions
 }
 
 // beginSignedSubmission logs operations, and returns the options that apply the token's limits to them. The

@@ -39,7 +39,7 @@ func TestUnwritableUsageRefusesTheSubmission(t *testing.T) {
 	s := &server{Config: Config{Network: newFixtureNetwork(), Store: openGenesisStore(t), Node: readyNode{}, Tokens: store, Logger: slog.New(slog.DiscardHandler)}, budget: newBudget(nil, 1)}
 	s.charges = &chargeCounter{Config: &s.Config, hasCountedPending: true}
 	request := httptest.NewRequestWithContext(context.WithValue(t.Context(), tokenKey{}, store.FindToken(token.Secret)), http.MethodPost, "/v1/transfers", nil)
-	options := s.beginSubmission(request, []protocol.Operation{protocoltest.NewTransfer(1, 0, 1, 5, 0)}, responseOptions{}, nil)
+	options := s.beginSubmission(request, []protocol.Operation{protocoltest.NewTransfer(1, 0, 1, 5, 0)}, responseOptions{}, readiness{})
 	if options.Refusal == nil {
 		t.Error("the submission proceeds without its limit, expected a refusal")
 	}

@@ -58,10 +58,9 @@ func submitOperation[T any](s *server, writer http.ResponseWriter, request *http
 		return readiness.replaceStaleError(err)
 	}
 	operations := []protocol.Operation{operation}
-	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckNewExchange(s.Network.GetCurrentEpoch(), &operation))
-	submitOptions := s.beginSubmission(request, operations, options, refusal)
-	submitOptions.MayPredateVersion4 = readiness.mayPredateVersion4
-	results := s.Submissions.Submit(request.Context(), operations, submitOptions)
+	admission := readiness
+	admission.refusal = cmp.Or(readiness.refusal, operationbuilder.CheckNewExchange(s.Network.GetCurrentEpoch(), &operation))
+	results := s.Submissions.Submit(request.Context(), operations, s.beginSubmission(request, operations, options, admission))
 	if results[0].Err != nil {
 		return readiness.replaceStaleError(results[0].Err)
 	}

@@ -2,11 +2,13 @@ package api_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,14 +60,7 @@ func TestVariantDoesNotPayAfterAVersion3RowThatFollowedItsCheck(t *testing.T) {
 		delayed := ledger.DelayBatches(1)
 		ledger.CommitActivation(protocol.Version4)
 		must(node.Client.SubmitTransfer(t.Context(), variant, client.Options{}))
-		var variantBatch *protocol.Batch
-		for variantBatch == nil { // The router can resend the batch of row.
-			for _, batch := range ledger.DelayBatches(1) {
-				if batch.NeedsVersion4 {
-					variantBatch = batch
-				}
-			}
-		}
+		variantBatch := delayVersion4Batch(ledger)
 		if !sharesBlock {
 			ledger.CommitDelayedBatches(delayed)
 			delayed = nil
@@ -83,20 +78,134 @@ func TestVariantDoesNotPayAfterAVersion3RowThatFollowedItsCheck(t *testing.T) {
 	}
 }
 
-func TestRevocationFailsWhileOperationsOfVersion3CanPay(t *testing.T) {
-	fixture, ctx := protocoltest.NewVersion3Fixture(4, 4, 4), t.Context()
-	ledger := apitest.NewLedgerFrom(t, 1, fixture)
-	node := ledger.Nodes[0]
-	clerk := connectWithToken(t, node, submittingClerk).Client
-	must(node.Client.CreateToken(ctx, client.TokenRequest{Name: "reader", Scopes: []client.Scope{client.ScopeRead}}))
-	ledger.CommitActivation(protocol.Version4)
-	must(node.Client.CreateToken(ctx, client.TokenRequest{Name: "later", Scopes: submittingClerk.Scopes}))
-	ledger.StartFinalizing()
+func newVersion3Remittances(t *testing.T) remittances {
+	ledger := apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion3Fixture(4, 4, 4))
+	return remittances{ledger, t, ledger.Nodes[0].Client, ledger.Nodes[1].Client, ledger.Nodes[2].Client}
+}
 
-	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "clerk")), "before protocol version 4 can pay until")
-	assertCode(t, client.CodeUnauthenticated, getError(clerk.SubmitTransfer(ctx, newTransfer("1"), client.Options{})))
-	require.NoError(t, getError(node.Client.RevokeToken(ctx, "reader")))
-	require.NoError(t, getError(node.Client.RevokeToken(ctx, "later")))
-	ledger.PassDuplicateWindow()
-	require.NoError(t, getError(node.Client.RevokeToken(ctx, "clerk")))
+func TestPlainTransferInTransitAtTheActivationPaysAfterARowWithItsAmount(t *testing.T) {
+	r, ctx := newVersion3Remittances(t), t.Context()
+	node, own, named, row := r.Nodes[0], newTransfer("100"), newTransfer("100"), newFileRow("january")
+	must(node.Client.SubmitTransfer(ctx, own, client.Options{}))
+	must(connectWithToken(t, node, submittingClerk).Client.SubmitTransfers(ctx, []client.TransferRequest{named}, client.Options{}))
+	releasedRow := newRemittance() // The file commands of earlier releases ask for no check.
+	must(node.Client.SubmitTransfers(ctx, []client.TransferRequest{releasedRow}, client.Options{OmitMemos: true}))
+	delayed := r.DelayBatches(3)
+	r.CommitActivation(protocol.Version4)
+	must(node.Client.SubmitTransfer(ctx, row, client.Options{}))
+	r.CommitDelayedBatches(append([]*protocol.Batch{delayVersion4Batch(r.Ledger)}, delayed...))
+	for id, expected := range map[string]string{row.ID: "final ", own.ID: "final ", named.ID: "final ", releasedRow.ID: "rejected FF01"} {
+		require.Equal(t, expected, finalizeTransfer(t, r.Ledger, node, id))
+	}
+	r.assertAuditPasses()
+}
+
+// delayVersion4Batch discards the batches that the router resends from protocol version 3.
+func delayVersion4Batch(ledger *apitest.Ledger) *protocol.Batch {
+	for {
+		for _, batch := range ledger.DelayBatches(1) {
+			if batch.NeedsVersion4 {
+				return batch
+			}
+		}
+	}
+}
+
+func TestPlainTransfersPayAtANodeThatHoldsARowOfVersion3(t *testing.T) {
+	r, ctx := newVersion3Remittances(t), t.Context()
+	stopped, row, variant, earlier, later := r.AddRestartableNode(), newFileRow(""), newFileRow("january"), newTransfer("100"), newTransfer("100")
+	must(stopped.Client.SubmitTransfers(ctx, []client.TransferRequest{row, earlier}, client.Options{}))
+	r.StopNode(stopped)
+	r.CommitActivation(protocol.Version4)
+	must(r.debtor.SubmitTransfer(ctx, variant, client.Options{}))
+	require.Equal(t, "final ", finalizeTransfer(t, r.Ledger, r.Nodes[0], variant.ID))
+	r.StartAfterCatchUp(stopped)
+	must(stopped.Client.SubmitTransfer(ctx, later, client.Options{}))
+	r.StopNode(stopped)
+	r.ResumeNode(stopped) // It signs all three with one reference.
+	for id, expected := range map[string]string{row.ID: "rejected FF01", earlier.ID: "final ", later.ID: "final "} {
+		require.Equal(t, expected, finalizeTransfer(t, r.Ledger, stopped, id))
+	}
+	r.assertAuditPasses()
+}
+
+func TestRevocationEndsTheOperationsOfVersion3(t *testing.T) {
+	for _, isSignedAgain := range []bool{false, true} {
+		r, ctx := newVersion3Remittances(t), t.Context()
+		stopped, offer := r.AddRestartableNode(), newOffer("")
+		stolen, stolenRow, own, later := newTransfer("1"), newFileRow(""), newTransfer("2"), newTransfer("4")
+		offer.CounterLeg = must(connectWithToken(t, r.Nodes[0], submittingClerk).Client.SignCounterLeg(ctx, offer))
+		must(connectWithToken(t, stopped, submittingClerk).Client.SubmitTransfers(ctx, []client.TransferRequest{stolen, stolenRow}, client.Options{}))
+		must(stopped.Client.SubmitTransfer(ctx, own, client.Options{}))
+		delayed := r.DelayBatches(3)
+		r.StopNode(stopped)
+		r.CommitActivation(protocol.Version4)
+		revokeWhileFinalizing(t, r.Ledger, r.Nodes[0])
+		if !isSignedAgain {
+			r.CommitDelayedBatches(delayed)
+		}
+		r.StartAfterCatchUp(stopped)
+		must(stopped.Client.SubmitTransfer(ctx, later, client.Options{}))
+		for id, expected := range map[string]string{stolen.ID: "rejected DS02", stolenRow.ID: "rejected DS02", own.ID: "final ", later.ID: "final "} {
+			require.Equal(t, expected, finalizeTransfer(t, r.Ledger, stopped, id))
+		}
+
+		r.StartFinalizing()
+		r.expectState(client.StatusRejected, "DS02")(r.creditor.SubmitExchange(ctx, offer.ExchangeRequest, untilTerminal))
+		offer = newOffer("")
+		offer.CounterLeg = must(r.debtor.SignCounterLeg(ctx, offer))
+		r.expectState(client.StatusFinal, "")(r.creditor.SubmitExchange(ctx, offer.ExchangeRequest, untilTerminal))
+		r.assertBalance(remitter, "999984.00", "0.00")
+		r.assertAuditPasses()
+	}
+}
+
+func TestRevocationOfATokenThatCouldNotSubmitInVersion3SparesItsRows(t *testing.T) {
+	r, ctx := newVersion3Remittances(t), t.Context()
+	stopped, row := r.AddRestartableNode(), newFileRow("")
+	must(stopped.Client.SubmitTransfer(ctx, row, client.Options{}))
+	r.StopNode(stopped)
+	r.CommitActivation(protocol.Version4)
+	connectWithToken(t, r.Nodes[0], submittingClerk)
+	revokeWhileFinalizing(t, r.Ledger, r.Nodes[0])
+	r.StartAfterCatchUp(stopped)
+	require.Equal(t, "final ", finalizeTransfer(t, r.Ledger, stopped, row.ID))
+}
+
+func newFutureDatedTransfer() client.TransferRequest {
+	transfer, id := newTransfer("1"), protocol.NewDatedID()
+	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(time.Now().AddDate(1, 0, 0).UnixMilli()))[2:])
+	transfer.ID = id.String()
+	return transfer
+}
+
+func TestTransferOfVersion3WithAFutureDatedIDGetsItsOutcome(t *testing.T) {
+	for expected, downtime := range map[client.Status]time.Duration{client.StatusFinal: 0, client.StatusExpired: 2 * time.Hour} {
+		r, ctx := newVersion3Remittances(t), t.Context()
+		stopped, transfer := r.AddRestartableNode(), newFutureDatedTransfer()
+		must(stopped.Client.SubmitTransfer(ctx, transfer, client.Options{}))
+		r.StopNode(stopped)
+		r.CommitActivation(protocol.Version4)
+		r.submitWhileFinalizing(newTransfer("1")) // Its outcome shows that the outbox has applied the activation.
+		// A repeat at another node must not get a permanent error while the first attempt can pay.
+		assertCode(t, client.CodeUnavailable, getError(r.debtor.SubmitTransfer(ctx, transfer, client.Options{})))
+		for range 4 { // A node refuses transfers if its checkpoint is older than the maximum lifetime.
+			r.AdvanceTime(downtime / 4)
+			r.CommitOperations()
+			r.submitWhileFinalizing(newTransfer("1"))
+		}
+		if downtime > 0 {
+			r.expectProblem(client.CodeInvalidField, "id")(r.debtor.SubmitTransfer(ctx, newFutureDatedTransfer(), client.Options{}))
+		}
+		r.StartAfterCatchUp(stopped)
+		require.Equal(t, expected, finalizeOperation(t, r.Ledger, stopped, transfer.ID).Status)
+		r.assertAuditPasses()
+	}
+}
+
+func (r remittances) submitWhileFinalizing(transfer client.TransferRequest) {
+	result := make(chan error, 1)
+	go func() { result <- getError(r.debtor.SubmitTransfer(r.t.Context(), transfer, untilTerminal)) }()
+	r.FinalizeUntil("the transfer", func() bool { return len(result) > 0 })
+	r.checkError(<-result)
 }

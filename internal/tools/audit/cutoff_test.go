@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +34,11 @@ func TestReplayReproducesCutoffsOutdatedUpdatesAndSettleBy(t *testing.T) {
 	reserved.SetSettleByMs(h.chain.Network.GetSlotTimeMs(startSlot + 100))
 	commitBatch(protocol.OutcomeReserved, h.chain.SignBatch(reserved))
 
-	stolen, stranded := h.chain.SignBatch(protocoltest.NewTransfer(2, member, 1, 5, 0)), signUpdate(1, "127.0.0.1:100")
+	// Its ID is dated after its expiry, so the ID limits the reference.
+	dated, expiresAtMs := protocoltest.NewTransfer(2, member, 1, 5, 0), h.chain.Network.GetSlotTimeMs(startSlot+50)
+	dated.ID, dated.ExpiresAtMs = protocol.NewDatedID(), expiresAtMs
+	copy(dated.ID[:6], binary.BigEndian.AppendUint64(nil, uint64(expiresAtMs+60_000))[2:])
+	stolen, stranded := h.chain.SignBatch(dated), signUpdate(1, "127.0.0.1:100")
 	commitBatch(protocol.OutcomeApplied, signUpdate(2, "127.0.0.1:101"))
 	commitBatch(protocol.OutcomeInvalidOperation, stranded)
 	for index, change := range []governance.Change{{Suspend: []string{name}}, {Reinstate: []string{name}}} {
@@ -43,6 +48,11 @@ func TestReplayReproducesCutoffsOutdatedUpdatesAndSettleBy(t *testing.T) {
 		}
 	}
 	commitBatch(protocol.OutcomeCutOff, stolen)
+	// The earliest reference that its expiry allows precedes the cutoff.
+	row := protocoltest.NewTransfer(3, member, 1, 5, 0)
+	row.ExpiresAtMs = expiresAtMs
+	row.SetFingerprint(protocol.Fingerprint{KeyGeneration: 1, CheckedSlot: startSlot})
+	commitBatch(protocol.OutcomeOutdatedFingerprint, h.chain.SignBatch(row))
 	diff := h.chain.CommitBlock(100)
 	h.addDiff(diff)
 	require.Len(t, diff.Timeouts, 1)

@@ -134,15 +134,24 @@ func (r *replayer) buildBatches(entries []ledger.Entry) (batches []*protocol.Bat
 	return batches
 }
 
-// selectReference returns the previous chain block. A rejected governance action, a protocol.OutcomeCutOff and a
-// protocol.OutcomeOutdatedFingerprint get the earliest block that their expiry allows, because the reference may be the cause.
+// selectReference returns the previous chain block. If the reference may have caused the outcome of entry, it returns the earliest
+// block that would have caused no other outcome.
 func (r *replayer) selectReference(entry ledger.Entry) protocol.Reference {
-	reference := protocol.Reference{Slot: r.head.Checkpoint.Slot, Block: r.head.Checkpoint.Block}
-	isRejectedAction := entry.Operation.Kind == protocol.KindGovernance && entry.Outcome.IsRejection()
-	if isRejectedAction || entry.Outcome == protocol.OutcomeCutOff || entry.Outcome == protocol.OutcomeOutdatedFingerprint {
-		timing := r.network.Timing
-		earliestSlot := r.network.GetSlotAt(time.UnixMilli(entry.Operation.ExpiresAtMs - timing.MaxLifetimeMs + timing.SlotMs - 1))
-		reference.Slot = min(reference.Slot, earliestSlot)
+	reference, operation := protocol.Reference{Slot: r.head.Checkpoint.Slot, Block: r.head.Checkpoint.Block}, entry.Operation
+	if !entry.Outcome.IsRejection() {
+		return reference
+	}
+	timing, maxVersion3ExpiryMs := r.network.Timing, r.head.GetMaxVersion3ExpiryMs(r.network)
+	minTimeMs := operation.ExpiresAtMs - timing.MaxLifetimeMs
+	if r.head.Configuration.IsVersion4() && ledger.HasPrematureID(operation, operation.ExpiresAtMs, maxVersion3ExpiryMs) {
+		idTimeMs, _ := protocol.GetIDTimeMs(operation.ID)
+		minTimeMs = idTimeMs - timing.MaxLifetimeMs
+	}
+	// After a cutoff, a batch that cites protocol version 3 gives protocol.OutcomeCutOff instead.
+	mayBeUnattributed := (entry.Outcome == protocol.OutcomeFenced || entry.Outcome == protocol.OutcomeOutdatedFingerprint) &&
+		ledger.MayBeUnattributed(operation, maxVersion3ExpiryMs) && !r.head.IsCutOff(operation, minTimeMs)
+	if mayBeUnattributed || operation.Kind == protocol.KindGovernance || entry.Outcome == protocol.OutcomeCutOff {
+		reference.Slot = min(reference.Slot, r.network.GetSlotAt(time.UnixMilli(minTimeMs+timing.SlotMs-1)))
 	}
 	return reference
 }

@@ -1,0 +1,37 @@
+package ledger
+
+import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+
+// An operation that was admitted in protocol version 3 can execute for one maximum lifetime after the activation of version 4.
+// It is unattributed if it states no credential and its batch cites a block of version 3. Any token may have requested such an
+// operation, and it may be a file's row. See journal/operations-across-the-activation.md.
+
+// findActivationSlot returns the last slot of protocol version 3, or 0 unless the ledger has changed from that version to version 4.
+func (s *Summary) findActivationSlot(network *protocol.Network) protocol.Slot {
+	if !s.Configuration.IsVersion4() || network.Configuration.IsVersion4() {
+		return 0
+	} else if stored := s.Records.GetNumber(tableFingerprintTotals, activationSlotKey); stored > 0 {
+		return protocol.Slot(stored)
+	}
+	return s.Records.getLastEntrySlot() // The entry that enacted the activation.
+}
+
+// GetMaxVersion3ExpiryMs returns the latest expiry of an operation that was admitted in protocol version 3.
+// It is negative unless the ledger has changed from that version to version 4.
+func (s *Summary) GetMaxVersion3ExpiryMs(network *protocol.Network) int64 {
+	activationSlot := s.findActivationSlot(network)
+	if activationSlot == 0 {
+		return -1
+	}
+	return network.GetSlotTimeMs(activationSlot) + network.Timing.MaxLifetimeMs
+}
+
+// MayBeUnattributed reports whether operation is unattributed in a batch that cites a block of protocol version 3.
+func MayBeUnattributed(operation *protocol.Operation, maxVersion3ExpiryMs int64) bool {
+	return operation.ExpiresAtMs <= maxVersion3ExpiryMs && operation.Kind.IsRevocable() && operation.GetCredential() == nil
+}
+
+// citesVersion3 reports whether the executing batch cites a block of protocol version 3, after the activation of version 4.
+func (e *execution) citesVersion3() bool {
+	return e.referenceTimeMs+e.network.Timing.MaxLifetimeMs <= e.maxVersion3ExpiryMs
+}
