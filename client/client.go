@@ -287,6 +287,10 @@ func (c *Client) openResponse(ctx context.Context, endpoint Endpoint, request re
 	return c.sendRequest(ctx, endpoint, request)
 }
 
+// ExplicitChecksHeader with the value true states that a client sets TransferRequest.DuplicateCheck wherever it needs one. Without it, a node
+// checks each bulk request that can be from a file command of release 0.3.0 or earlier.
+const ExplicitChecksHeader = "Lindqvist-Explicit-Checks"
+
 func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
 	method, address := cmp.Or(request.method, http.MethodGet), strings.TrimRight(endpoint.URL, "/")+request.path
 	if request.body != nil {
@@ -300,7 +304,7 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 		return nil, err
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
-	httpRequest.Header.Set("User-Agent", "lindqvist-go") // A node recognizes the clients of releases up to 0.3.0 by Go's default.
+	httpRequest.Header.Set(ExplicitChecksHeader, "true")
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
 	}

@@ -54,3 +54,13 @@ Such rows first had the origin of stated IDs and the usual windows, to refuse th
 They now have their own origin, and a row without an ID refuses them at any age.
 
 **Tests.** `TestNoReleasedCommandPaysAFileOfThisReleaseAgain`, `TestFileThatTheFirstReleasePaysInVersion4IsNotPaidAgain` and `TestOnlyTheRequestOfAReleasedFileCommandGetsAnUnrequestedDuplicateCheck`.
+
+## Behind a proxy
+
+That form failed open. With a rewritten `User-Agent`, all three commands paid a row again. Under a body limit only 0.3.0 did, which sends the parts of a split request with `wait=reserved`.
+My first reproducer kept the file's reference, and 0.3.0 then paid nothing twice.
+
+| Option | Result |
+|---|---|
+| Current clients send a parameter or a field | Not built: a node of 0.3.0 refuses an unknown parameter during a rolling upgrade. |
+| Check every bulk request with `omit_memos=true`, unless a header exempts it | Chosen: 0 of 6 cases pay twice, against 4 (`TestReleasedCommandBehindAProxyPaysNoFileAgain`). A lost header only adds a check. Other clients with that form must send the header. |

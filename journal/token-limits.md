@@ -54,6 +54,9 @@ The usage file stores each sum with the ledger size that it includes, so a refun
 start, is a lower bound of the sum. Where a charge cannot be attributed, it stays: a counter leg that is never used, since its debtor can put any credential into a rejected exchange, and a payment
 that another node cancels without knowing it. A client-signed payment cannot carry a credential, so its charge is kept only in memory.
 
+That leaves an open bug, which [this test](client-signed-charges-test.patch) shows: after an overwrite the sum is 0 instead of 80, and after a restart a rejected 30 stays charged.
+A daily log of these charges in the data directory should fix both, and is not built. The usage file cannot hold them, since it is overwritten too.
+
 With the recount, requests of 1,000 transfers take 29 to 36 µs of CPU per transfer, against 30 to 34 µs under the root token (`BenchmarkDailyLimit`, three runs at a load of 100 on 32 cores).
 
 A decline cancels the payment's ID. That cancellation holds no attempt, which would publish a payment that was never sent.

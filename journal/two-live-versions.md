@@ -47,6 +47,19 @@ migrates the rest. `TestOldLedgerIsReadOnlyUntilThePreviousReleaseActivatesVersi
   75 signers, of which a third are relays as before. The default uses relays from 60 signers on.
 - The tests of execution and storage ran on the latest version and on one old version, so version 3 would have lost its coverage. They now run on each.
 
+## Answers on version 3
+
+On version 3, a revocation returned 200 while the token's transfer was pending, and a pacs.008 was accepted with a deadline that execution cannot enforce. Both now get 503 until the activation.
+These narrower rules were rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| A revocation succeeds if the outbox is empty | It lacks the operations of other nodes and of a lost disk. |
+| It succeeds `max_lifetime_ms` after its entry | Another node can have a later token of that name. |
+| Refuse a deadline only if the account requires acceptance | The policy can change before the transfer executes. |
+
+A timeout in the first 12 s of a stall is reported truly, so it is a documented rule.
+
 ## The upgrade from 0.3.0
 
 Both runs had seven signers, on one machine that was overloaded by other work.

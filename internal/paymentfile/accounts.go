@@ -20,7 +20,6 @@ type accountUse struct {
 	absenceReason             string
 	paymentIndex              int
 	actualCurrency            string // Empty if the account does not exist.
-	requiresAcceptance        bool
 	isClosed                  bool
 	// balance is the lesser of the final and the tentative balance. findUncoveredAccounts subtracts the open payments.
 	balance big.Rat
@@ -113,7 +112,7 @@ func (u *accountUse) loadAccount(ctx context.Context, node Node) error {
 	if client.HasCode(err, client.CodeNotFound) {
 		return nil
 	}
-	u.actualCurrency, u.requiresAcceptance = account.Currency, account.Incoming == protocol.IncomingRequireAcceptance.String()
+	u.actualCurrency = account.Currency
 	u.isClosed = account.Incoming == client.IncomingClosed
 	final, hasFinal := iso20022.ParseDecimal(account.Balance)
 	tentative, hasTentative := iso20022.ParseDecimal(account.TentativeBalance)

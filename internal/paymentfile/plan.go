@@ -137,8 +137,9 @@ func (p *Plan) checkVersion() error {
 			feature = "a retry"
 		case isUnsent && payment.ordinal > 0:
 			feature = "a payment without an id or UETR"
-		case isUnsent && payment.deadline.hasAssumedZone && p.creditAccounts != nil && p.creditAccounts[index].requiresAcceptance:
-			feature = "a deadline without a UTC offset for an account that requires acceptance"
+		case isUnsent && payment.deadline.path != "" && p.file.getKind() == protocol.KindTransfer:
+			// Any account can require acceptance by the time of the execution, and the expiry bounds only the reservation.
+			feature = "the deadline " + payment.deadline.path
 		default:
 			continue
 		}

@@ -9,6 +9,16 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
+func TestTimeoutAtTheStartOfAStallFiresInVersion3(t *testing.T) {
+	chain, timeoutCount := newVersion3Chain(t), 0
+	chain.CommitOperations(protocoltest.NewPolicy(0, 2, requireAcceptance(5)))
+	chain.AnchorSlot = chain.CommitOperations(newTransfer(1, 1, 2, 5)).Checkpoint.Slot
+	for range 20 {
+		timeoutCount += len(chain.CommitBlock(chain.Network.Timing.CountSlots(1000)).Timeouts)
+	}
+	require.Equal(t, 1, timeoutCount)
+}
+
 func TestStallUsesNoneOfATimeoutInVersion3(t *testing.T) {
 	for name, test := range map[string]struct{ timeoutSeconds, stallSeconds, blockIntervalSeconds, reservedAfterSeconds int64 }{
 		"no stall":              {5, 0, 1, 0},

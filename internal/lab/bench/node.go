@@ -78,7 +78,7 @@ func (n *node) openResponse(ctx context.Context, method, path string, body io.Re
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+n.endpoint.Token)
-	request.Header.Set("User-Agent", "lindqvist-lab")
+	request.Header.Set(client.ExplicitChecksHeader, "true")
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}

@@ -61,7 +61,7 @@ func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request 
 		}
 		bulk.addItem(operation, err)
 	})
-	return cmp.Or(err, builder.requestErr)
+	return cmp.Or(err, explainUnrequestedCheck(builder.requestErr))
 }
 
 // serveBulk responds with all results at once, in the order of the items.

@@ -1,9 +1,10 @@
 package api
 
 import (
+	"errors"
 	"net/http"
-	"strings"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
@@ -11,13 +12,23 @@ import (
 
 // mayBeReleasedFileRequest reports whether request has the form in which the file commands of releases 0.1.0 to 0.3.0
 // submit rows. Those commands ask for no duplicate check, so the node adds one. See journal/bug-rollback-pays-file-twice.md.
+// Every such request sets omit_memos. Its other parameters depend on earlier responses, and a proxy can change any header, so only
+// client.ExplicitChecksHeader exempts a request: a proxy that removes it causes one more check, and never one less.
 func mayBeReleasedFileRequest(request *http.Request) bool {
-	if request.URL.Path != "/v1/transfers/bulk" || request.URL.RawQuery != "omit_memos=true" {
-		return false
+	return request.URL.Path == "/v1/transfers/bulk" && parseQuery(request.URL.RawQuery).Get("omit_memos") == "true" &&
+		request.Header.Get(client.ExplicitChecksHeader) != "true"
+}
+
+// explainUnrequestedCheck adds the upgrade step to err, the refusal of a request for which mayBeReleasedFileRequest holds.
+func explainUnrequestedCheck(err error) error {
+	problem, isProblem := errors.AsType[*client.Problem](err)
+	if !isProblem {
+		return err
 	}
-	// The released clients disable compression, but a reverse proxy can add Accept-Encoding.
-	mayDisableCompression := request.Header.Get("Accept-Encoding") == "" || request.Header.Get("X-Forwarded-For") != ""
-	return mayDisableCompression && strings.HasPrefix(request.UserAgent(), "Go-http-client/")
+	explained := *problem
+	explained.Detail += ". The node checks this request because it can be from a file command of release 0.3.0 or earlier; " +
+		"upgrade the command or Go client, or send the header " + client.ExplicitChecksHeader + ": true from any other client"
+	return &explained
 }
 
 // mayBeReleasedRow is false for a transfer with a label, which checkSegmentLabels covers.

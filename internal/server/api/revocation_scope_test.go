@@ -33,6 +33,10 @@ func revokeWhileFinalizing(t *testing.T, ledger *apitest.Ledger, node *apitest.N
 	result := make(chan error, 1)
 	go func() { result <- getError(node.Client.RevokeToken(t.Context(), "clerk")) }()
 	ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+	if must(node.Client.GetNetwork(t.Context())).ProtocolVersion < protocol.Version4 {
+		requireVersion3Revocation(t, <-result)
+		return
+	}
 	require.NoError(t, <-result)
 }
 
@@ -79,7 +83,7 @@ func TestSyncingNodeDoesNotAssumeThatItIsTheOnlyOne(t *testing.T) {
 	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "clerk")), "other nodes may still accept it")
 	assertCode(t, client.CodeUnauthenticated, getError(clerk.ListTokens(ctx)))
 	node.SetState(client.NodeStalled)
-	require.NoError(t, getError(node.Client.RevokeToken(ctx, "clerk")), "a member's only node revokes in a stall")
+	requireVersion3Revocation(t, getError(node.Client.RevokeToken(ctx, "clerk")))
 }
 
 func TestOnlyNodePutsARevocationOnTheLedger(t *testing.T) {

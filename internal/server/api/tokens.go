@@ -117,8 +117,22 @@ func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) 
 	if err := s.publishRevocation(request.Context(), token.Name); err != nil {
 		return err
 	}
+	if err := s.checkFencesAreActive(token.Name); err != nil {
+		return err
+	}
 	if err := s.checkVersion3OperationsEnded(token.Name); err != nil {
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, &token)
+}
+
+// checkFencesAreActive fails in protocol version 3 if a token with name can have requested a payment. No entry of that version
+// ends such a payment, and the outbox proves no absence: it lacks those of other nodes and of a lost disk.
+func (s *server) checkFencesAreActive(name string) error {
+	if s.Store.GetHead().Configuration.IsVersion4() || (s.isOnlyNode() && !s.Tokens.HasNameWithScope(name, client.ScopeSubmit)) {
+		return nil
+	}
+	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+		"token %q is revoked, but in protocol version 3 any payment or counter leg that it has requested can pay until its expiry, for at most %d ms; "+
+			"repeat the request once version 4 is active", name, s.Network.Timing.MaxLifetimeMs)
 }

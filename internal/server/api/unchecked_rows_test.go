@@ -58,13 +58,11 @@ func TestOnlyTheRequestOfAReleasedFileCommandGetsAnUnrequestedDuplicateCheck(t *
 		expectedStatus int
 	}{
 		"released command": {path, uuid.New(), http.Header{"User-Agent": {releasedAgent}}, http.StatusConflict},
-		"behind a proxy": {
-			path, uuid.New(), http.Header{"User-Agent": {releasedAgent}, "Accept-Encoding": {"gzip"}, "X-Forwarded-For": {"::1"}}, http.StatusConflict,
-		},
-		"other options":  {path + "&wait=final", uuid.New(), http.Header{"User-Agent": {releasedAgent}}, http.StatusOK},
-		"dated ID":       {path, must(uuid.NewV7()), http.Header{"User-Agent": {releasedAgent}}, http.StatusOK},
-		"plain net/http": {path, uuid.New(), http.Header{"User-Agent": {releasedAgent}, "Accept-Encoding": {"gzip"}}, http.StatusOK},
-		"other client":   {path, uuid.New(), http.Header{"User-Agent": {"curl/8"}}, http.StatusOK},
+		"behind a proxy":   {path, uuid.New(), http.Header{"User-Agent": {"gateway/1"}, "Accept-Encoding": {"gzip"}}, http.StatusConflict},
+		"after a 413":      {path + "&timeout=30s&wait=reserved", uuid.New(), http.Header{}, http.StatusConflict},
+		"with memos":       {"/v1/transfers/bulk", uuid.New(), http.Header{}, http.StatusOK},
+		"dated ID":         {path, must(uuid.NewV7()), http.Header{}, http.StatusOK},
+		"explicit checks":  {path, uuid.New(), http.Header{client.ExplicitChecksHeader: {"true"}}, http.StatusOK},
 	} {
 		transfer, recorder := newRemittance(), httptest.NewRecorder()
 		transfer.ID = test.id.String()
@@ -76,6 +74,7 @@ func TestOnlyTheRequestOfAReleasedFileCommandGetsAnUnrequestedDuplicateCheck(t *
 		node.Handler.ServeHTTP(recorder, request)
 		require.Equal(t, test.expectedStatus, recorder.Code, "%s: %s", name, recorder.Body)
 		require.NotContains(t, recorder.Body.String(), `"error"`, name)
+		require.Equal(t, recorder.Code == http.StatusConflict, bytes.Contains(recorder.Body.Bytes(), []byte(client.ExplicitChecksHeader)), name)
 	}
 	transfer := newRemittance()
 	transfer.ID = uuid.NewString()
