@@ -52,10 +52,11 @@ in place with an older copy forgot both its sums and its declines.
 
 The usage file stores each sum with the ledger size that it includes, so a refund counts once after any crash, and an old copy catches up from its own size. The paid amount, plus what is pending at the
 start, is a lower bound of the sum. Where a charge cannot be attributed, it stays: a counter leg that is never used, since its debtor can put any credential into a rejected exchange, and a payment
-that another node cancels without knowing it. A client-signed payment cannot carry a credential, so its charge is kept only in memory.
+that another node cancels without knowing it. A client-signed payment cannot carry a credential, so the node stores its charge.
 
-That leaves an open bug, which [this test](client-signed-charges-test.patch) shows: after an overwrite the sum is 0 instead of 80, and after a restart a rejected 30 stays charged.
-A daily log of these charges in the data directory should fix both, and is not built. The usage file cannot hold them, since it is overwritten too.
+At first those charges were only in memory. After an overwrite the sum was 0 instead of 80, and after a restart a rejected 30 stayed charged.
+The usage file cannot hold them, since it is overwritten too. Nor can the outbox's log, which drops a payment once it is final.
+So the outbox's database keeps the day's charges, and syncs each before its payment. That costs one more fsync for a client-signed batch under a daily limit.
 
 With the recount, requests of 1,000 transfers take 29 to 36 µs of CPU per transfer, against 30 to 34 µs under the root token (`BenchmarkDailyLimit`, three runs at a load of 100 on 32 cores).
 

@@ -2,28 +2,34 @@ package api
 
 import (
 	"net/http"
-	"sync"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// batchCharges holds the credentials that the payments of client-signed batches would carry if the node had signed them. Each is
-// kept until its payment ends, so the outbox and the member's reservations bound their number. A restart loses them, and the
-// payments that were open then stay charged.
-type batchCharges struct {
-	charges sync.Map // protocol.OperationKey -> tokenstore.Charge.
+// The node cannot add a credential to a client-signed payment, so the outbox stores the payment's charge beside it.
+
+func encodeCharge(credential []byte, payment *protocol.Operation) []byte {
+	return slices.Concat(payment.Currency[:], codec.AppendUint(nil, payment.Amount), credential)
 }
 
-// takeCharge returns the charge of the payment with key, if any, and deletes it unless isReserved.
-func (b *batchCharges) takeCharge(key protocol.OperationKey, isReserved bool) tokenstore.Charge {
-	value, _ := b.charges.Load(key)
-	charge, isFound := value.(tokenstore.Charge)
-	if isFound && !isReserved {
-		b.charges.Delete(key)
+// findCharge returns the charge of payment, which was pending in slot. Its Credential is nil if no token requested payment.
+func (c *chargeCounter) findCharge(payment *protocol.Operation, slot protocol.Slot) (tokenstore.Charge, error) {
+	if payment.Member != c.Self {
+		return c.describeCharge(payment), nil
 	}
-	return charge
+	encoded, err := c.Submissions.FindCharge(payment.GetKey(), slot)
+	if err != nil || encoded == nil {
+		return c.describeCharge(payment), err
+	}
+	return codec.Decode(encoded, func(reader *codec.Reader) (charge tokenstore.Charge) {
+		reader.ReadInto(charge.Currency[:])
+		charge.Amount, charge.Credential = reader.ReadUint("amount"), reader.ReadRemainder()
+		return charge
+	})
 }
 
 // beginBatchSubmission is beginSignedSubmission for a client-signed batch.
@@ -38,7 +44,7 @@ func (s *server) beginBatchSubmission(request *http.Request, batch *protocol.Bat
 		err := authorize(indexes...)
 		for _, index := range indexes {
 			if payment := &batch.Operations[index]; err == nil && isOwnPayment(s.Self, payment) {
-				s.charges.batches.charges.Store(payment.GetKey(), tokenstore.Charge{Credential: credential, Amount: payment.Amount, Currency: payment.Currency})
+				s.Submissions.RecordCharge(payment.GetKey(), encodeCharge(credential, payment))
 			}
 		}
 		return err

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -26,8 +27,7 @@ const (
 // It reads nothing unless a valid token has a daily limit.
 type chargeCounter struct {
 	*Config
-	batches batchCharges
-	mutex   sync.Mutex
+	mutex sync.Mutex
 	// hasCountedPending is set once the sums include the payments that were pending at the node's start.
 	hasCountedPending bool
 }
@@ -56,10 +56,9 @@ func (c *chargeCounter) countCharges(ctx context.Context) error {
 	c.Tokens.ConfirmTime()
 	position, isFound := c.Tokens.FindUncountedPosition()
 	if !isFound {
-		c.batches.charges.Clear()
 		return nil
 	}
-	pending, err := c.listPendingPayments()
+	pending, err := c.listPendingCharges()
 	if err != nil {
 		return err
 	}
@@ -86,11 +85,7 @@ func (c *chargeCounter) countCharges(ctx context.Context) error {
 		position = endPosition
 	}
 	if ctx.Err() == nil && !c.hasCountedPending {
-		var charges []tokenstore.Charge
-		for _, payment := range pending {
-			charges = append(charges, c.describeCharge(payment))
-		}
-		c.Tokens.IncludePendingCharges(charges)
+		c.Tokens.IncludePendingCharges(slices.Collect(maps.Values(pending)))
 		c.hasCountedPending = true
 	}
 	return ctx.Err()
@@ -122,8 +117,8 @@ func (c *chargeCounter) readEntries(position uint64, head statestore.Head) (_ []
 	return slices.DeleteFunc(entries, func(entry ledger.Entry) bool { return entry.Position >= endPosition }), endPosition, err
 }
 
-// listPendingPayments returns the operations in the outbox and the signed counter legs that can still pay, unless c has counted them.
-func (c *chargeCounter) listPendingPayments() (map[protocol.OperationKey]*protocol.Operation, error) {
+// listPendingCharges returns the charges of the operations in the outbox and of the signed counter legs that can still pay, unless c has counted them.
+func (c *chargeCounter) listPendingCharges() (map[protocol.OperationKey]tokenstore.Charge, error) {
 	if c.hasCountedPending {
 		return nil, nil
 	}
@@ -142,14 +137,18 @@ func (c *chargeCounter) listPendingPayments() (map[protocol.OperationKey]*protoc
 			payments = append(payments, &exchange)
 		}
 	}
-	pending := map[protocol.OperationKey]*protocol.Operation{}
+	pending, finalSlot := map[protocol.OperationKey]tokenstore.Charge{}, c.Store.GetHead().Checkpoint.Slot
 	for _, payment := range payments {
 		_, isConsumed, err := c.Store.FindConsumption(payment.GetKey())
 		if err != nil {
 			return nil, err
 		}
-		if !isConsumed && c.describeCharge(payment).Credential != nil {
-			pending[payment.GetKey()] = payment
+		charge, err := c.findCharge(payment, finalSlot)
+		if err != nil {
+			return nil, err
+		}
+		if !isConsumed && charge.Credential != nil {
+			pending[payment.GetKey()] = charge
 		}
 	}
 	return pending, nil
@@ -170,7 +169,7 @@ func (c *chargeCounter) describeCharge(payment *protocol.Operation) tokenstore.C
 // describeEntryCharge returns no credential unless entry pays or releases a charge. A rejected exchange of another member
 // releases nothing, because that member can put any credential in it.
 func (c *chargeCounter) describeEntryCharge(entry ledger.Entry) (tokenstore.Charge, error) {
-	payment, event := entry.Operation, tokenstore.ChargePaid
+	payment, slot, event := entry.Operation, entry.Slot, tokenstore.ChargePaid
 	switch isRelease := payment.Kind == protocol.KindRefusal || payment.Kind == protocol.KindTimeout; {
 	case entry.Outcome.IsRejection() && payment.Member != c.Self:
 		return tokenstore.Charge{}, nil
@@ -187,12 +186,9 @@ func (c *chargeCounter) describeEntryCharge(entry ledger.Entry) (tokenstore.Char
 		} else if err != nil {
 			return tokenstore.Charge{}, err
 		}
-		payment, event = reserved.Operation, tokenstore.ChargeReleased
+		payment, slot, event = reserved.Operation, reserved.Slot, tokenstore.ChargeReleased
 	}
-	charge := c.batches.takeCharge(payment.GetKey(), entry.Outcome == protocol.OutcomeReserved)
-	if charge.Credential == nil {
-		charge = c.describeCharge(payment)
-	}
+	charge, err := c.findCharge(payment, slot)
 	charge.Event, charge.Position = event, entry.Position
-	return charge, nil
+	return charge, err
 }

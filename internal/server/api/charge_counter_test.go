@@ -141,3 +141,31 @@ func TestDeclineStopsAPaymentThatIsPendingAtAnUnreachableNode(t *testing.T) {
 	ledger.CommitDelayedBatches(delayed)
 	require.Equal(t, "rejected DS02", finalizeTransfer(t, ledger, ledger.Nodes[1], transfer.ID))
 }
+
+func TestClientSignedChargesOutlastARestartAndAnOverwrittenTokensDirectory(t *testing.T) {
+	for name, isOverwritten := range map[string]bool{"restart": false, "overwritten": true} {
+		t.Run(name, func(t *testing.T) {
+			r, ctx, seed := newLedgerAwayFromMidnight(t), t.Context(), protocoltest.GetSeed(0, "payment")
+			node, request, paid, misdirected := r.Nodes[len(r.Nodes)-1], submittingClerk, newTransfer("50"), newTransfer("30")
+			request.Limits, misdirected.CreditAccount = []client.TokenLimit{{Currency: "USD", Daily: "100"}}, "unknown"
+			clerk := connectWithToken(t, node, request)
+			overwriteFiles := copyTokenFiles(t, r.Ledger, node)
+			signer := must(client.NewSigner(must(node.Client.GetNetwork(ctx)), remitter, ed25519.NewKeyFromSeed(seed[:])))
+			must(clerk.Client.SubmitBatch(ctx, must(signer.SignTransfers(paid))[0], client.Options{}))
+			finalizeTransfer(t, r.Ledger, node, paid.ID)
+			must(clerk.Client.SubmitBatch(ctx, must(signer.SignTransfers(misdirected))[0], client.Options{}))
+			if isOverwritten {
+				overwriteFiles()
+			} else {
+				r.StopNode(node)
+				r.ResumeNode(node)
+			}
+			require.Equal(t, "80.00", getSpentToday(t, node))
+			require.Equal(t, "rejected AC03", finalizeTransfer(t, r.Ledger, node, misdirected.ID))
+			require.Equal(t, "50.00", getSpentToday(t, node))
+			r.StopNode(node)
+			r.ResumeNode(node)
+			require.Equal(t, "50.00", getSpentToday(t, node))
+		})
+	}
+}

@@ -82,6 +82,9 @@ func (s *Service) runWriter() error {
 }
 
 func (s *Service) syncWrite(write *outbox.Write, buffer *[]byte) (location recordlog.Location, err error) {
+	if err := s.writeCharges(); err != nil {
+		return location, err
+	}
 	for record := range write.EncodeRecords(buffer) {
 		if location, err = s.log.Append(record); err != nil {
 			return location, err

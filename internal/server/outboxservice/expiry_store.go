@@ -27,12 +27,15 @@ const (
 	offerRequestKeyPrefix = 'a'
 	// announcementKeyPrefix is that of the other nodes' announcements, by ascending expiry.
 	announcementKeyPrefix = 'b'
+	// chargeKeyPrefix is that of each chargeRecord.
+	chargeKeyPrefix = 'd'
 	// joinTimeKeyPrefix is the whole key of the time of the node's last start without a ledger.
 	joinTimeKeyPrefix = 'j'
 )
 
 // expiryStore keeps expired attempts forever. The ledger holds at most their markers, which lack
-// the content that a repeat or an event needs. It also keeps the counter legs that the node signed, and the announcements that it confirmed.
+// the content that a repeat or an event needs. It also keeps the counter legs that the node signed, the announcements that it confirmed,
+// and the day's charges of client-signed payments.
 type expiryStore struct {
 	expiryWrites, exchangeWrites, announcementWrites writemonitor.Monitor
 
@@ -43,6 +46,7 @@ type expiryStore struct {
 	// lastSequence is that of the last durable expiry. Later ones are visible in database during their write.
 	lastSequence            atomic.Uint64
 	announcementsPrunedAtMs int64
+	firstChargeDay          uint32 // The charges of earlier days are deleted.
 	// exchangeSemaphore has capacity 1. It keeps concurrent repeats of an offer from being charged twice.
 	exchangeSemaphore chan struct{}
 }

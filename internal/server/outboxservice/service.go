@@ -114,6 +114,8 @@ type Service struct {
 	err          error
 	expiries     *expiryStore
 	commitSignal chan struct{} // Closed and replaced after each commit.
+	// unwrittenCharges belong to operations that await their fsync, so the outbox's limits bound them.
+	unwrittenCharges []chargeRecord
 }
 
 // Open restores the outbox in config.Directory, and creates it if absent. Run must follow, because
