@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/transport/ratecontrol"
 )
 
 func TestByzantineSenderCannotEvictAcknowledgedSymbols(t *testing.T) {
@@ -48,4 +51,22 @@ func TestOutagesOfAThirdOfThePathsStartNoRepeatsOnOthers(t *testing.T) {
 		require.True(t, isRepeated(1), "the path with the outage")
 		require.Equal(t, expectsRepeat, isRepeated(peerCount), "outages on %d of %d paths", lossyCount, peerCount)
 	}
+}
+
+func TestByzantineThirdCannotHideAQueue(t *testing.T) {
+	testtier.RequireFull(t)
+	n := newTrainNetwork(t, modelLink{rateMbit: 40, bufferDelay: deepBuffer})
+	n.runFor(time.Second)
+	n.exchangeVotes(5 * time.Second)
+	n.repeatEvery(time.Millisecond, func() {
+		for index := 1; index <= 4; index++ { // Each acknowledgment then shows no queue, as one with false timings does.
+			n.hosts[0].paths[index].oneWayFilter = ratecontrol.DelayFilter{}
+		}
+	})
+	n.saturateUplink()
+	flow := n.startCubicFlow(&n.hosts[0].uplink, 30*time.Millisecond)
+	n.runFor(settlingTime)
+	flow.deliveredBytes = 0
+	require.Greater(t, n.measureGoodputMbit(), 8.0)
+	require.Greater(t, convertToMbit(flow.deliveredBytes, measuredTime), 8.0)
 }

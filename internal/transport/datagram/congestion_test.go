@@ -154,3 +154,30 @@ func TestSlowThirdOfThePeersDoesNotSlowTheOthers(t *testing.T) {
 	n.runFor(200 * time.Millisecond)
 	require.Len(t, n.hosts[5].paths[0].latencies, 1)
 }
+
+func TestRarelyUsedPathRecoversItsRate(t *testing.T) {
+	n := newWideAreaNetwork(t, 1, 0)
+	controller := n.hosts[0].paths[1].controller
+	initialRate := controller.GetRate()
+	n.hosts[1].downlink = modelLink{rateMbit: 20, bufferDelay: deepBuffer}
+	n.broadcastMessage(ClassBulk, 2<<20)
+	n.runFor(3 * time.Second)
+	require.Less(t, controller.GetRate(), initialRate/4)
+	n.hosts[1].downlink = modelLink{}
+	n.exchangeVotes(30 * time.Second)
+	require.Equal(t, initialRate, controller.GetRate())
+}
+
+func TestLongerRouteIsNoQueue(t *testing.T) {
+	n := newTrainNetwork(t, modelLink{rateMbit: 200, bufferDelay: deepBuffer})
+	n.runFor(3 * time.Second)
+	n.repeatEvery(700*time.Millisecond, func() { n.broadcastMessage(ClassBulk, 200_000) }) // The copies need 0.12 s.
+	for _, path := range n.hosts[0].paths {
+		path.delay += 300 * time.Millisecond // The longest is now 0.46 s.
+	}
+	n.exchangeVotes(15 * time.Second)
+	n.resetStatistics()
+	n.runFor(3 * time.Second)
+	require.False(t, n.hosts[0].engine.aggregate.IsCongested(n.now))
+	require.Less(t, n.getLatencyPercentile(100), 600*time.Millisecond)
+}

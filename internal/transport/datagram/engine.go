@@ -40,6 +40,7 @@ type engine struct {
 	uplinkReadyAt   time.Duration       // When the pacer allows the next turn.
 	bulkSentAt      time.Duration       // When the latest turn was.
 	turnPacketCount int
+	comparisonDueAt time.Duration // For compareQueueDelays.
 	unchargedBytes  int           // Sent, but not yet reported to the pacer.
 	wakeAt          time.Duration // When writeBatch must run next.
 	queuedBytes     int
@@ -107,6 +108,7 @@ func (e *engine) writeBatch(batch *sendBatch, now time.Duration) {
 		e.resumedAt = now
 	}
 	e.dropReassemblies(now)
+	e.compareQueueDelays(now)
 	e.turnPacketCount = maxTurnPacketCount
 	if rate := e.pacer.GetRate(e.startTime.Add(now)); rate > 0 {
 		e.turnPacketCount = min(max(int(rate*turnDuration.Seconds())/fullPacketSizeBytes, minTurnPacketCount), maxTurnPacketCount)

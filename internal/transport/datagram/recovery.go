@@ -173,7 +173,7 @@ func (s *Session) recordTiming(packet *sentPacket, arrivedAt, returnedAt, now ti
 		packet.witness.recordArrival(packet, arrivedAt)
 	}
 	packet.pathSample.RecordQueueDelay(queueDelay)
-	if packet.aggregateSample != nil {
+	if s.minQueueDelay = min(s.minQueueDelay, queueDelay); packet.aggregateSample != nil && now >= s.hidesQueueUntil {
 		packet.aggregateSample.RecordQueueDelay(queueDelay)
 	}
 }

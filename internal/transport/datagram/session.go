@@ -67,6 +67,7 @@ type Session struct {
 	controlDueAt, bulkDueAt time.Duration
 	sender
 	recovery
+	delayHistory
 	pathMonitor
 	receiver
 	assembler
@@ -77,7 +78,7 @@ const maxInitialNumber = 1 << (generationBits - 1)
 
 func (e *engine) openSession(config SessionConfig, now time.Duration) (*Session, error) {
 	s := &Session{engine: e, config: config, controller: ratecontrol.NewPathController()}
-	s.controlDueAt, s.bulkDueAt = unscheduled, unscheduled
+	s.controlDueAt, s.bulkDueAt, s.minQueueDelay = unscheduled, unscheduled, unknownDelay
 	var err error
 	if s.sendKeys, err = newKeySchedule(config.Export, config.IsTLSClient); err != nil {
 		return nil, err

@@ -46,6 +46,10 @@ const (
 	maxSearchFactor  = 1.5
 	searchDuration   = 15 * time.Second
 	congestionMemory = 10 * time.Second
+	// Messages that are too short to be limited by a path's rate cannot raise it. So from restoreDelay after a
+	// congestion on, it doubles in each restoreDoublingTime of such use, up to its initial value.
+	restoreDelay        = 2 * time.Second
+	restoreDoublingTime = 4 * time.Second
 )
 
 // parameters are what distinguishes the controller of a path from that of all paths together.
@@ -120,7 +124,7 @@ func (c *Controller) isAggregate() bool { return c.isLossShared != nil }
 // GetRate returns the pacing rate.
 func (c *Controller) GetRate() float64 { return c.rate }
 
-// RaiseRate reports that an empty link has carried a burst at rate.
+// RaiseRate sets the pacing rate to at least rate.
 func (c *Controller) RaiseRate(rate float64) { c.rate = min(max(c.rate, rate), c.maxRate) }
 
 // IsThrottled reports whether loss without a queue, as behind a policer, has lowered the rate as far as it can.
@@ -139,6 +143,10 @@ func (c *Controller) UpdateRate(now time.Duration) {
 		}
 		if sample.queueDelay < queueThreshold {
 			c.drainedAt = sample.lastSentAt
+		}
+		if !c.isAggregate() && !c.isPoliced && !sample.isRateLimited && sample.maxQueueDelay < queueThreshold && now > c.congestedAt+restoreDelay {
+			factor := math.Exp2(float64(sample.startedAt-c.previous.startedAt) / float64(restoreDoublingTime))
+			c.RaiseRate(min(c.rate*factor, c.initialRate))
 		}
 		if sample.sentBytes >= c.minSampleBytes {
 			c.evaluateSample(sample, now)
