@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
 
 // membership is the immutable table of the peers of one epoch.
 type membership struct {
@@ -38,6 +42,7 @@ func (t *Transport) refreshMembership() *membership {
 		epoch = t.findLastEpochOfSelf()
 	}
 	next.identityIndex = t.findRegisteredIdentity(epoch)
+	hasNewEndpoint := changesEndpoint(previous.epoch, epoch, t.config.Self)
 	for index := range protocol.MemberIndex(len(epoch.Members)) {
 		member := epoch.Members[index]
 		isRemoved := member.State == protocol.MemberRemoved
@@ -48,6 +53,9 @@ func (t *Transport) refreshMembership() *membership {
 		p := previous.findPeer(index)
 		if p == nil || p.key != member.Keys.Identity || p.address != member.Address || p.isRemoved != isRemoved {
 			p = newPeer(t, index, member)
+		}
+		if replaced := previous.findPeer(index); replaced != nil && !isRemoved && (replaced != p || hasNewEndpoint) {
+			p.expectReconnection(time.Duration(replaced.liveRoundTripNs.Load()))
 		}
 		next.peers[index] = p
 		if isSelfRemoved {
@@ -66,6 +74,20 @@ func (t *Transport) refreshMembership() *membership {
 		}
 	}
 	return next
+}
+
+// changesEndpoint reports whether next gives member another identity key or address than previous, which may be nil.
+func changesEndpoint(previous, next *protocol.Epoch, member protocol.MemberIndex) bool {
+	return previous != nil && int(member) < min(len(previous.Members), len(next.Members)) &&
+		(previous.Members[member].Keys.Identity != next.Members[member].Keys.Identity || previous.Members[member].Address != next.Members[member].Address)
+}
+
+// expectReconnection follows an epoch that closes the connections to a peer. roundTrip is zero unless the peer was live.
+func (p *peer) expectReconnection(roundTrip time.Duration) {
+	const roundTripCount, redialCount = 4, 2 // The close, the handshakes, and a lost packet or a refused dial.
+	if t := p.transport; roundTrip > 0 {
+		p.reconnectsUntilNs.Store(int64(t.getUptime() + roundTripCount*roundTrip + redialCount*t.timing.redialInterval))
+	}
 }
 
 func isRemovedIn(epoch *protocol.Epoch, member protocol.MemberIndex) bool {

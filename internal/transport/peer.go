@@ -21,10 +21,11 @@ type peer struct {
 	isRemoved bool // A removed member is never dialed, and never counts as live.
 	resolved  resolvedAddresses
 
-	liveRoundTripNs atomic.Int64                          // Zero while the peer is not live.
-	sendWindowBytes atomic.Int64                          // That of the block lane, or zero if unknown.
-	capabilities    atomic.Pointer[protocol.Capabilities] // From the latest handshake; nil before the first.
-	datagrams       atomic.Pointer[datagram.Session]      // That of the block lane's active connection, or nil.
+	liveRoundTripNs   atomic.Int64                          // Zero while the peer is not live.
+	reconnectsUntilNs atomic.Int64                          // See expectReconnection.
+	sendWindowBytes   atomic.Int64                          // That of the block lane, or zero if unknown.
+	capabilities      atomic.Pointer[protocol.Capabilities] // From the latest handshake; nil before the first.
+	datagrams         atomic.Pointer[datagram.Session]      // That of the block lane's active connection, or nil.
 
 	mutex       sync.Mutex // Guards the fields below, and the marked fields of the peer's connections.
 	links       [laneCount]link

@@ -54,7 +54,8 @@ func (t *Transport) IsKeptConnected(member protocol.MemberIndex) bool {
 	return p.links[LaneControl].isWarm || p.links[LaneBlock].isWarm
 }
 
-// WasHeardWithin reports whether an open connection to member has received anything in the last duration.
+// WasHeardWithin reports whether an open connection to member has received anything in the last duration. It also
+// holds for the time that a live peer needs to connect again after a change of either node's identity key or address.
 func (t *Transport) WasHeardWithin(member protocol.MemberIndex, duration time.Duration) bool {
 	p, now := t.membership.Load().findPeer(member), t.getUptime()
 	if p == nil {
@@ -62,7 +63,7 @@ func (t *Transport) WasHeardWithin(member protocol.MemberIndex, duration time.Du
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.wasHeardWithinLocked(now, duration)
+	return p.wasHeardWithinLocked(now, duration) || now < time.Duration(p.reconnectsUntilNs.Load())
 }
 
 // IsDelayed reports whether the latest round trips to member, on any lane, all exceeded that of a supported network.
