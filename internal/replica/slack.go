@@ -10,13 +10,16 @@ import (
 
 // On a full uplink, messages leave in the order of their send time plus their slack. Unlike a strict priority, that starves none.
 const (
-	OwnBlockSlack = 400 * time.Millisecond
-	responseSlack = 600 * time.Millisecond
-	historySlack  = 2 * time.Second
+	relayedShardSlack = 100 * time.Millisecond
+	OwnBlockSlack     = 400 * time.Millisecond
+	parityShardSlack  = 550 * time.Millisecond
+	responseSlack     = 600 * time.Millisecond
+	historySlack      = 2 * time.Second
 )
 
 // GetSlack returns for how long a message of the node self lets later ones pass it. A batch has a slot to reach, and a
-// whole region waits for a relayed shard, so neither waits for the node's own block.
+// whole region waits for a relayed shard, so neither waits for the node's own block. Of that, every region
+// first gets the shards that suffice without a faulty relay.
 func GetSlack(self protocol.MemberIndex, message protocol.Message) time.Duration {
 	shard, isShard := message.(*broadcast.ShardMessage)
 	switch messageRange := message.GetType().GetRange(); {
@@ -24,7 +27,11 @@ func GetSlack(self protocol.MemberIndex, message protocol.Message) time.Duration
 		return historySlack
 	case messageRange == protocol.FirstFetchMessageType, isShard && shard.IsRebroadcast:
 		return responseSlack
-	case message.GetType() == repair.TypeShard, messageRange == protocol.FirstBroadcastMessageType && (!isShard || shard.Producer == self):
+	case isShard && shard.Producer != self:
+		return relayedShardSlack
+	case isShard && shard.Index >= shard.DataShardCount:
+		return parityShardSlack
+	case message.GetType() == repair.TypeShard, messageRange == protocol.FirstBroadcastMessageType:
 		return OwnBlockSlack
 	}
 	return 0

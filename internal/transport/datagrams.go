@@ -106,10 +106,10 @@ func (c *connection) openDatagramSession() {
 }
 
 // selectPathLocked uses the kernel's minimum round trip, which a queue does not raise. On a short path, TCP repairs
-// a loss quickly and needs less CPU time.
+// a loss quickly and needs less CPU time. The kernel takes 5 minutes to notice a longer route, so the probes count too.
 func (c *connection) selectPathLocked(state tcpState) {
 	if c.datagrams != nil {
-		c.datagrams.SetSending(state.minRoundTrip >= minManagedRoundTrip)
+		c.datagrams.SetSending(state.minRoundTrip >= minManagedRoundTrip || c.peer.samples.showsLongRoute())
 	}
 }
 
@@ -202,4 +202,10 @@ func (c *connection) getLastDatagramAckAtLocked(now time.Duration) time.Duration
 		return 0
 	}
 	return now - c.datagrams.GetTimeSinceAck()
+}
+
+// showsLongRoute reports whether all of the latest round trips exceed what a queue on a short path usually adds.
+func (f *sampleFilter) showsLongRoute() bool {
+	const minRoundTrip = 300 * time.Millisecond
+	return !slices.ContainsFunc(f.window[:], func(entry sample) bool { return entry.roundTrip < minRoundTrip })
 }

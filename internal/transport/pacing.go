@@ -34,9 +34,10 @@ func (t *Transport) GetUplink() protocol.Uplink {
 }
 
 // getDueTime returns the rank of a frame on a full uplink. Far peers come first, so that all copies of a block arrive together.
+// A frame is never due before it was queued, or any wait would count as lateness of the link.
 func (p *peer) getDueTime(entry queuedFrame) time.Time {
 	const maxLead = 300 * time.Millisecond // A peer can inflate its round trip.
-	return p.transport.startTime.Add(entry.queuedAt + entry.slack - min(time.Duration(p.liveRoundTripNs.Load())/2, maxLead))
+	return p.transport.startTime.Add(entry.queuedAt + entry.slack - min(time.Duration(p.liveRoundTripNs.Load())/2, maxLead, entry.slack))
 }
 
 // writePaced writes data as fast as the uplink carries it, or at once if dueAt is zero.

@@ -50,7 +50,7 @@ func (p *process) selectUplinkClass(message protocol.Message, lane int) int {
 		return uplinkVotes
 	case lane == laneHistory:
 		return uplinkHistory
-	case p.getLinkMbit() > 0 && replica.GetSlack(p.member, message) == 0:
+	case p.getLinkMbit() > 0 && replica.GetSlack(p.member, message) < replica.OwnBlockSlack:
 		return uplinkBatches
 	}
 	return uplinkBlocks
