@@ -58,6 +58,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Entry counts](entry-counts.md)
 - [Admission control and the outbox](admission-control.md)
 - [Admission by queue delay](queue-delay-admission.md)
+- [Readiness of a lagging node](readiness.md)
 - [Admission by a window on unfinalized work](admission-window.md)
 - [A node that is short of CPU](cpu-shortage.md)
 - [The byte quota](byte-quota.md)

@@ -30,3 +30,5 @@ can do the same when loss or a bulk load fills the connections of both nodes.
 **Cost:** if nearly all links of both nodes exceed 2 s, both fail `/readyz`, and HAProxy closes the sessions as it moves to its backups.
 
 **Tests:** `TestPrimaryBehindDelayedLinksFailsReadinessUntilTheyRecover`, which fails without the fix, `TestOnlyANodeWhoseOwnLinksAreDelayedLags` and `TestOnlyConsecutiveLongRoundTripsMarkAPathAsDelayed`.
+
+**Superseded.** [One comparison of checkpoint ages](readiness.md) replaced the rules on round trips, and fixed what was open. That entry names the current tests.

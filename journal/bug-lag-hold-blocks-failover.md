@@ -11,3 +11,5 @@
 **Failed attempt.** Without the condition on the checkpoint, a varying delay ended the hold one to three times in 70 s, in 3 of 3 runs. The likely reason is that a rising delay shows on the link to the other node first.
 
 **Test.** `TestHoldAfterALagEndsWhenTheOtherNodeLags`. The tester's script now takes 4.0 to 4.5 s in three runs. In three runs of 70 s with a varying delay, the hold did not end.
+
+**Superseded.** [One comparison of checkpoint ages](readiness.md) replaced the rules on round trips, and fixed what was open. That entry names the current tests.

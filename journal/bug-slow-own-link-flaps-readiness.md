@@ -1,4 +1,4 @@
-# Bug: slow-own-link-flaps-readiness (open)
+# Bug: slow-own-link-flaps-readiness
 
 **Found by** an independent tester (a model), testing the fix of [lag-hold-blocks-failover](bug-lag-hold-blocks-failover.md), which caused it.
 
@@ -9,3 +9,5 @@
 **Why that fix stays.** Without it a failover was blocked, and transfers took up to 12.2 s. The nodes would have to exchange their readiness, which was not built.
 
 **Test.** `TestKnownIssuesStillShow/slow-own-link-flaps-readiness`.
+
+**Superseded.** [One comparison of checkpoint ages](readiness.md) replaced the rules on round trips, and fixed what was open. That entry names the current tests.

@@ -11,3 +11,5 @@
 **Cost.** Clients return to a recovered primary 20 s later.
 
 **Test.** `TestPrimaryBehindDelayedLinksFailsReadinessUntilTheyRecover` now requires that hold, and fails without it.
+
+**Superseded.** [One comparison of checkpoint ages](readiness.md) replaced the rules on round trips, and fixed what was open. That entry names the current tests.

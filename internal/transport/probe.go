@@ -15,8 +15,6 @@ const (
 	maxTimestampNs                         = 1 << 62 // Leaves room for arithmetic without overflow.
 	// maxRoundTripTime is the longest round trip of a supported network.
 	maxRoundTripTime = 2 * time.Second
-	// delayedSampleCount is the number of consecutive samples above maxRoundTripTime that mark a path as delayed.
-	delayedSampleCount = 3
 )
 
 // probe is both ping and pong, as in the symmetric mode of NTP: it echoes the latest probe received,
@@ -118,14 +116,4 @@ func (f *sampleFilter) addSample(latest sample) {
 		maxError := latest.roundTrip / 2
 		f.clockOffset = max(latest.clockOffset-maxError, min(f.clockOffset, latest.clockOffset+maxError))
 	}
-}
-
-// isDelayed reports whether each of the latest delayedSampleCount samples reached maxRoundTripTime.
-func (f *sampleFilter) isDelayed() bool {
-	for offset := range delayedSampleCount {
-		if f.window[(f.nextIndex+len(f.window)-1-offset)%len(f.window)].roundTrip < maxRoundTripTime {
-			return false
-		}
-	}
-	return true
 }

@@ -24,15 +24,3 @@ func TestPausedHandshakeSetsABoundedRoundTrip(t *testing.T) {
 	filter.addSample(sample{roundTrip: time.Hour})
 	require.Equal(t, maxRoundTripTime, filter.roundTrip)
 }
-
-func TestOnlyConsecutiveLongRoundTripsMarkAPathAsDelayed(t *testing.T) {
-	var filter sampleFilter
-	for range len(filter.window) {
-		for range delayedSampleCount {
-			require.False(t, filter.isDelayed())
-			filter.addSample(sample{roundTrip: 2 * maxRoundTripTime, hasClockOffset: true})
-		}
-		require.True(t, filter.isDelayed())
-		filter.addSample(sample{roundTrip: maxRoundTripTime - time.Millisecond, hasClockOffset: true})
-	}
-}

@@ -66,17 +66,6 @@ func (t *Transport) WasHeardWithin(member protocol.MemberIndex, duration time.Du
 	return p.wasHeardWithinLocked(now, duration) || now < time.Duration(p.reconnectsUntilNs.Load())
 }
 
-// IsDelayed reports whether the latest round trips to member, on any lane, all exceeded that of a supported network.
-func (t *Transport) IsDelayed(member protocol.MemberIndex) bool {
-	p := t.membership.Load().findPeer(member)
-	if p == nil {
-		return false
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.samples.isDelayed()
-}
-
 // GetCapabilities returns what member advertised in its latest handshake, without taking a lock. It
 // returns false for a peer that has not connected yet. For Self, it returns this build's capabilities.
 func (t *Transport) GetCapabilities(member protocol.MemberIndex) (protocol.Capabilities, bool) {

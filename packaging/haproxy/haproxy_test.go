@@ -22,6 +22,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/loopback"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
@@ -31,23 +32,35 @@ const testTimeout = 20 * time.Second
 // mockNode responds with its name, and at /v1/events with an endless stream.
 type mockNode struct {
 	*httptest.Server
-	isReady, isCurrent             atomic.Bool
+	// finality ends the wait of a request to /v1/waiting.
+	finality                       chan struct{}
+	isReady, isLagging, isCurrent  atomic.Bool
 	requestCount, streamWriteCount atomic.Int64
 }
 
 func newMockNode(t *testing.T, name string) *mockNode {
-	node := &mockNode{}
+	node := &mockNode{finality: make(chan struct{})}
 	node.isReady.Store(true)
 	node.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch request.URL.Path {
 		case "/healthz":
 		case "/readyz":
+			if node.isReady.Load() || node.isLagging.Load() {
+				writer.Header().Set(client.CheckpointSlotHeader, "1")
+			}
 			if node.isReady.Load() {
 				_, _ = io.WriteString(writer, "ready\n")
 				return
 			}
 			writer.WriteHeader(http.StatusServiceUnavailable)
 			fmt.Fprintf(writer, `{"checkpoint":{"is_current":%t}}`, node.isCurrent.Load())
+		case "/v1/waiting":
+			_ = http.NewResponseController(writer).Flush()
+			select {
+			case <-node.finality:
+				_, _ = io.WriteString(writer, name)
+			case <-request.Context().Done():
+			}
 		case "/v1/events":
 			for err := error(nil); err == nil; {
 				_, err = io.WriteString(writer, strings.Repeat(name, 1000))
@@ -153,6 +166,35 @@ func TestStreamOfAnUnreadyNodeEndsOnceAnotherIsReady(t *testing.T) {
 	_, err = io.Copy(io.Discard, stream.Body)
 	require.False(t, os.IsTimeout(err), "the stream stays at the primary")
 	waitForNode(t, url, "secondary")
+}
+
+func TestLagMovesNewRequestsAndOnlyAFailureClosesWaitingOnes(t *testing.T) {
+	primary, _, url := startCleartextNodes(t)
+	startWaitingRequest := func() io.Reader {
+		response, err := (&http.Client{Timeout: 3 * testTimeout}).Post(url+"/v1/waiting", "", nil)
+		require.NoError(t, err)
+		t.Cleanup(func() { response.Body.Close() })
+		return response.Body
+	}
+	waiting := startWaitingRequest()
+	primary.isLagging.Store(true)
+	primary.isReady.Store(false)
+	waitForNode(t, url, "secondary")
+	select {
+	case primary.finality <- struct{}{}:
+	case <-time.After(testTimeout):
+	}
+	body, err := io.ReadAll(waiting)
+	require.NoError(t, err)
+	require.Equal(t, "primary", string(body))
+
+	primary.isReady.Store(true)
+	primary.isLagging.Store(false)
+	waitForNode(t, url, "primary")
+	waiting = startWaitingRequest()
+	primary.isReady.Store(false)
+	_, err = io.ReadAll(waiting)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
 func TestCurrentNodeThatCannotPayPrecedesOneThatOnlyRuns(t *testing.T) {

@@ -220,6 +220,6 @@ func (p *process) WaitForNewCheckpoint(ctx context.Context) (err error) {
 func (p *process) GetPeers() []api.PeerStatus                           { return nil }
 func (p *process) GetSignerHealth() client.SignerHealth                 { return client.SignerHealth{} }
 func (p *process) GetTentativeChain() []*ledger.Diff                    { return *p.tentativeChain.Load() }
-func (p *process) CheckLinks() error                                    { return nil }
+func (p *process) CheckLag() error                                      { return nil }
 func (p *process) CheckAvailability(_, _ *protocol.Configuration) error { return nil }
 func (p *process) FetchAuditPath(context.Context, ledger.Entry) error   { return ledger.ErrPruned }

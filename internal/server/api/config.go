@@ -64,8 +64,8 @@ type NodeView interface {
 	GetStatus() NodeStatus
 	GetPeers() []PeerStatus
 	GetSignerHealth() client.SignerHealth
-	// CheckLinks fails while the node lags because its own links are delayed, and the member has another running node.
-	CheckLinks() error
+	// CheckLag fails while another node of the member can pay, and gets its checkpoints sooner.
+	CheckLag() error
 	// CheckAvailability is governance.CheckAvailability for the nodes that this one reaches. It can take seconds.
 	CheckAvailability(current, next *protocol.Configuration) error
 	// FetchAuditPath is that of backfill.Service. It can take seconds.

@@ -54,7 +54,8 @@ type Handler struct {
 	drain         *drainState
 	submissionLog *submissionLog
 	// backgroundTasks run until their context ends.
-	backgroundTasks []func(context.Context)
+	backgroundTasks  []func(context.Context)
+	checkIsAvailable func() error
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -113,7 +114,7 @@ func NewHandler(config Config) *Handler {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
 	backgroundTasks := []func(context.Context){server.republishRevocations, server.charges.countUntilCanceled}
-	return &Handler{mux, server.httpServer, &server.drain, server.submissionLog, backgroundTasks}
+	return &Handler{mux, server.httpServer, &server.drain, server.submissionLog, backgroundTasks, server.checkIsAvailable}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {

@@ -51,6 +51,9 @@ func (s *server) getNodeStatus() NodeStatus {
 	for _, fault := range s.listPaymentFaults() {
 		status.Warnings = append(slices.Clip(status.Warnings), "this node cannot pay: "+fault.Error())
 	}
+	if err := s.Node.CheckLag(); err != nil {
+		status.Warnings = append(slices.Clip(status.Warnings), err.Error())
+	}
 	if s.Certificate != nil {
 		_, warning := s.Certificate.RefreshCertificate()
 		if warning != "" {

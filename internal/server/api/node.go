@@ -43,16 +43,31 @@ func checkLiveness(writer http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) checkReadiness(writer http.ResponseWriter, _ *http.Request) error {
-	if status := s.Node.GetStatus(); status.State != client.NodeReady {
-		return describeUnreadiness(&status)
-	}
-	if err := cmp.Or(s.drain.checkIsServing(), s.checkCanPay()); err != nil {
+	if err := s.checkIsAvailable(); err != nil {
 		return err
 	}
-	writer.Header().Set(client.CheckpointSlotHeader, strconv.FormatUint(uint64(s.Store.GetHead().Checkpoint.Slot), 10))
+	// The header tells a proxy that waiting requests will complete, also at a node that lags.
+	head := s.Store.GetHead()
+	writer.Header().Set(client.CheckpointSlotHeader, strconv.FormatUint(uint64(head.Checkpoint.Slot), 10))
+	if err := s.Node.CheckLag(); err != nil {
+		problem := newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
+		problem.Checkpoint = new(s.describeCheckpoint(head, true))
+		return problem
+	}
 	writeBody(writer, http.StatusOK, textContentType, []byte("ready\n"))
 	return nil
 }
+
+// checkIsAvailable returns the 503 of /readyz for every cause but a lag.
+func (s *server) checkIsAvailable() error {
+	if status := s.Node.GetStatus(); status.State != client.NodeReady {
+		return describeUnreadiness(&status)
+	}
+	return cmp.Or(s.drain.checkIsServing(), s.checkCanPay())
+}
+
+// CanPay reports whether /readyz passes, apart from NodeView.CheckLag.
+func (h *Handler) CanPay() bool { return h.checkIsAvailable() == nil }
 
 func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
 	status := s.getNodeStatus()

@@ -12,7 +12,7 @@ var errMissingMemoKey = errors.New("this node lacks the registered memo key, so 
 
 // listPaymentFaults returns the failures of disks and of the network that keep a current node from paying.
 func (s *server) listPaymentFaults() (faults []error) {
-	for _, err := range []error{s.Submissions.CheckWrites(), s.Tokens.CheckWrites(), s.Submissions.CheckDelivery(), s.Node.CheckLinks()} {
+	for _, err := range []error{s.Submissions.CheckWrites(), s.Tokens.CheckWrites(), s.Submissions.CheckDelivery()} {
 		if err != nil {
 			faults = append(faults, err)
 		}

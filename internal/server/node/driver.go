@@ -77,6 +77,9 @@ func (d driver) CountDrop(reason string) { d.metrics.droppedMessages.WithLabelVa
 func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
 	switch messageType.GetRange() {
 	case protocol.FirstHealthMessageType:
+		if messageType == typeAgeReport {
+			return n.handleAgeReport(from, payload)
+		}
 		return n.handleSignerReport(from, payload)
 	case protocol.FirstSnapshotMessageType:
 		return n.snapshots.HandleFrame(from, messageType, payload)

@@ -16,7 +16,7 @@ import (
 // optionalMessageTypes lists the types that this build handles and release 0.1.0 does not. The
 // transport advertises them; a new type is neither sent to this node nor delivered until it is listed.
 var optionalMessageTypes = []protocol.MessageType{
-	typeTokens, typeTokenProof, signerhealth.TypeReport, backfill.TypeRequest, backfill.TypeResponse, backfill.TypeCertificateRequest, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
+	typeTokens, typeTokenProof, signerhealth.TypeReport, typeAgeReport, backfill.TypeRequest, backfill.TypeResponse, backfill.TypeCertificateRequest, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
 	submission.QuotaMessageType, replica.TypeLagNotice, outboxservice.TypeAnnouncements, outboxservice.TypeConfirmation,
 	repair.TypeRequest, repair.TypeShard,
 }

@@ -97,6 +97,7 @@ type node struct {
 
 	signerTracker *signerhealth.Tracker
 	ownProducer   ownProducerMonitor
+	lagDetector   lagDetector
 }
 
 // runUntilRestart opens and runs every component, and closes them before it returns.
@@ -158,7 +159,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	return []func(context.Context) error{
 		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.runHandoff, n.runReplacedHandoff, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
-		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runEpochsWriter, n.runTokenReplication, n.runSignerReports,
+		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runEpochsWriter, n.runTokenReplication, n.runSignerReports, n.runAgeReports,
 	}, nil
 }
 

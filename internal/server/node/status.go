@@ -25,7 +25,6 @@ type statusSnapshot struct {
 	committedAt     time.Time
 	committedHeight uint64
 	connectivity    connectivity
-	linkLag         linkLag
 	// membershipProblems is computed once for each epoch.
 	epoch              *protocol.Epoch
 	membershipProblems []string
@@ -52,11 +51,10 @@ func (n *node) publishStatus(now time.Time) {
 		snapshot.committedAt = previous.committedAt
 	}
 	if previous != nil {
-		snapshot.connectivity, snapshot.linkLag = previous.connectivity, previous.linkLag
+		snapshot.connectivity = previous.connectivity
 	}
 	snapshot.connectivity = n.measureConnectivity(snapshot.connectivity)
 	checkpointTime := n.network.GetSlotTime(n.state.GetHead().Checkpoint.Slot)
-	snapshot.linkLag.recordDelays(now, n.measureLinkDelays(), n.clock.GetTime().Sub(checkpointTime))
 	reason := snapshot.connectivity.diagnoseCutOff(now.Sub(snapshot.committedAt), checkpointTime)
 	if snapshot.connectivity.isCutOff = reason != ""; snapshot.connectivity.isCutOff && status.State != consensus.StateSyncing {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, reason, status.RefusesSubmissions || !n.IgnoresStalls

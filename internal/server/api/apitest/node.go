@@ -176,8 +176,8 @@ func (n *Node) CheckAvailability(current, next *protocol.Configuration) error {
 // GetTentativeChain implements api.NodeView.
 func (n *Node) GetTentativeChain() []*ledger.Diff { return *n.chain.Load() }
 
-// CheckLinks implements api.NodeView.
-func (n *Node) CheckLinks() error { return nil }
+// CheckLag implements api.NodeView.
+func (n *Node) CheckLag() error { return nil }
 
 // WaitForNewCheckpoint implements api.NodeView. Ledger.Commit reaches all running nodes at once, so none lacks a final entry.
 func (n *Node) WaitForNewCheckpoint(context.Context) error { return nil }
