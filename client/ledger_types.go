@@ -20,7 +20,7 @@ type Entry struct {
 	Outcome       uint8  `json:"outcome" doc:"The outcome byte of the Merkle leaf; 1 means applied."`
 	OperationHash string `json:"operation_hash" doc:"The SHA-256 of the operation's encoding."`
 	LeafSlot      uint64 `json:"leaf_slot,omitzero" doc:"The slot of time, if the Merkle leaf includes it: from protocol version 2 on."`
-	Encoded       []byte `json:"encoded,omitzero" doc:"The operation's encoding in base64, with include_encoding=true."`
+	Encoded       []byte `json:"encoded,omitzero" doc:"The operation's encoding in base64, in which a detachable memo is its descriptor. It needs include_encoding=true."`
 }
 
 // LedgerPage is a run of consecutive final entries.

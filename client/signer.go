@@ -232,6 +232,9 @@ func (s *Signer) completeOperation(operation protocol.Operation, err error) (pro
 	} else {
 		operation.Memo, err = s.sealer.Seal(&operation, debtorKeys, creditorKeys, operation.Memo)
 	}
+	if s.epoch.IsVersion4() {
+		operation.MarkDetachable()
+	}
 	return operation, err
 }
 

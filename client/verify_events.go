@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -122,7 +121,7 @@ func (p provenEntry) getLogPrefix() (*compact.Range, error) {
 }
 
 func (v *eventVerifier) appendLeaf(operation *protocol.Operation, outcome protocol.Outcome, slot protocol.Slot) error {
-	leaf := protocol.HashEntry(v.prefix.End(), sha256.Sum256(operation.AppendTo(nil)), outcome, v.logFormat.GetLeafSlot(v.prefix.End(), slot))
+	leaf := protocol.HashEntry(v.prefix.End(), operation.Hash, outcome, v.logFormat.GetLeafSlot(v.prefix.End(), slot))
 	return v.prefix.Append(leaf[:], nil)
 }
 

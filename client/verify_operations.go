@@ -83,7 +83,7 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 func hasSignedContent(executed *protocol.Operation, signed protocol.Operation) bool {
 	signed.ExpiresAtMs = executed.ExpiresAtMs // Attempts of one ID differ in their expiry and predecessor.
 	signed.SetPredecessor(executed.GetPredecessor())
-	return executed.Kind == protocol.KindCancellation || bytes.Equal(signed.AppendTo(nil), executed.AppendTo(nil))
+	return executed.Kind == protocol.KindCancellation || bytes.Equal(signed.AppendCore(nil), executed.AppendCore(nil))
 }
 
 // addOriginalMemo gives operation the memo of its transfer if proven is an applied decision. The memo is unreadable

@@ -17,6 +17,8 @@ type layer struct {
 	consumptions  []write // Parallel to consumedKeys.
 	consumedKeys  []protocol.OperationKey
 	isDropped     bool
+	// bufferedEncodings has, by their key in tableBufferedBatches, the batches that this executor added there.
+	bufferedEncodings map[string][]byte
 }
 
 // branch is the state at the end of one chain of layers: the overlays over the final state. Every

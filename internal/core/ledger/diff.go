@@ -54,9 +54,18 @@ func (e Entry) ComputeLeafHash(format protocol.LogFormat) protocol.Hash {
 	return protocol.HashEntry(e.Position, e.Operation.Hash, e.Outcome, format.GetLeafSlot(e.Position, e.Slot))
 }
 
-// AppendEntry appends the encoding of entry in an export and in the API's binary ledger pages.
+// AppendEntry appends the encoding of entry, with the envelope if it has that.
 func AppendEntry(buffer []byte, entry Entry) []byte {
-	return entry.Operation.AppendTo(codec.AppendUint(codec.AppendUint(buffer, entry.Slot), entry.Outcome))
+	return entry.Operation.AppendTo(entry.appendResult(buffer))
+}
+
+// AppendEntryCore appends the encoding of entry in an export and in the API's binary ledger pages, which is equal at every node.
+func AppendEntryCore(buffer []byte, entry Entry) []byte {
+	return entry.Operation.AppendCore(entry.appendResult(buffer))
+}
+
+func (e Entry) appendResult(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, e.Slot), e.Outcome)
 }
 
 // GetEntries returns the entries that the diff appends, in order.

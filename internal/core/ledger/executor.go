@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -29,7 +30,7 @@ type Executor struct {
 
 // NewExecutor returns an executor whose final block is head, the committed head of state.
 func NewExecutor(network *protocol.Network, state FinalState, head *Summary) *Executor {
-	final := &layer{Diff: &Diff{Summary: head}}
+	final := &layer{Diff: &Diff{Summary: head}, bufferedEncodings: map[string][]byte{}}
 	return &Executor{
 		network: network,
 		branch:  newBranch(state, final),
@@ -94,6 +95,8 @@ func newLayer(parent *layer, blocks []*protocol.Block) *layer {
 		accountWrites: make([]write, 0, accountCount),
 		consumptions:  make([]write, 0, operationCount),
 		consumedKeys:  make([]protocol.OperationKey, 0, operationCount),
+
+		bufferedEncodings: maps.Clone(parent.bufferedEncodings),
 		Diff: &Diff{
 			Parent: parent.Checkpoint.Block, Summary: &summary, Blocks: blocks, FirstPosition: summary.Checkpoint.LedgerSize,
 			Outcomes: make([]protocol.Outcome, 0, operationCount), Accounts: make([]AccountChange, 0, accountCount),

@@ -3,13 +3,15 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// The buffer holds the early batches of sequences from one chain block to the next.
+// The buffer holds the early batches of sequences from one chain block to the next. Nodes hold different envelopes of a
+// batch, so the state has only a bufferedRecord. The bytes are in layer.bufferedEncodings, and after a restart in the batch's block.
 
 // bufferedBatchChargeBytes far exceeds the memory of a key. It bounds tableBufferedBatches, which each chain block scans.
 const bufferedBatchChargeBytes = 8 << 10
@@ -21,6 +23,22 @@ var bufferPool = memoryPool{tableBufferBytes, 64 << 20, 2}
 type BufferedBatch struct {
 	*protocol.Batch
 	Block *protocol.Block
+}
+
+// bufferedRecord is a value of tableBufferedBatches.
+type bufferedRecord struct {
+	block, digest protocol.Hash
+	chargeBytes   int
+}
+
+func (r bufferedRecord) encodeValue() string {
+	return string(binary.BigEndian.AppendUint64(r.digest.AppendTo(r.block.AppendTo(nil)), uint64(r.chargeBytes)))
+}
+
+func decodeBufferedRecord(value string) (r bufferedRecord) {
+	value = value[copy(r.block[:], value):]
+	r.chargeBytes = int(decodeNumberKey(value[copy(r.digest[:], value):]))
+	return r
 }
 
 // encodeBufferKey returns a key of tableBufferedBatches, which starts with the sequence's key in tableSequences.
@@ -66,14 +84,29 @@ func (e *execution) takeBufferedBatch(key string) (*protocol.Batch, error) {
 		e.layer.Buffered = append(e.layer.Buffered, batch)
 		return batch.Batch, nil
 	}
-	return protocol.DecodeBatch([]byte(e.layer.Records.GetValue(tableBufferedBatches, key)))
+	if encoded := e.layer.bufferedEncodings[key]; encoded != nil {
+		return protocol.DecodeFilteredBatch(encoded)
+	}
+	// The batch entered the buffer before the executor started, so its block is committed.
+	record := decodeBufferedRecord(e.layer.Records.GetValue(tableBufferedBatches, key))
+	block, err := e.branch.state.ReadFinalBlock(record.block)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(block.Batches, func(batch *protocol.Batch) bool { return batch.Digest == record.digest })
+	if index < 0 {
+		return nil, fmt.Errorf("block %s lacks batch %s", record.block, record.digest)
+	}
+	// The copy does not retain the block.
+	return protocol.DecodeFilteredBatch(slices.Clone(block.Batches[index].Encoded))
 }
 
 func (e *execution) removeBufferedBatch(key string) {
 	delete(e.earlyBatches, key)
-	if encoded := e.layer.Records.GetValue(tableBufferedBatches, key); encoded != "" {
+	delete(e.layer.bufferedEncodings, key)
+	if value := e.layer.Records.GetValue(tableBufferedBatches, key); value != "" {
 		e.setValue(tableBufferedBatches, key, "")
-		e.chargeMemory(bufferPool, decodeMemberKey(key), -bufferedBatchChargeBytes-len(encoded))
+		e.chargeMemory(bufferPool, decodeMemberKey(key), -decodeBufferedRecord(value).chargeBytes)
 	}
 }
 
@@ -107,9 +140,11 @@ func (e *execution) storeMemberBatches(keys []string) {
 			!e.ensureSequence(member, key[:sequenceKeySizeBytes]) {
 			continue
 		}
+		record := bufferedRecord{batch.Block.Hash, batch.Digest, bufferedBatchChargeBytes + batch.GetSizeBytes()}
 		for ; lastIndex >= index; lastIndex-- {
-			if e.chargeMemory(bufferPool, member, bufferedBatchChargeBytes+len(batch.Encoded)) {
-				e.setValue(tableBufferedBatches, key, string(batch.Encoded))
+			if e.chargeMemory(bufferPool, member, record.chargeBytes) {
+				e.setValue(tableBufferedBatches, key, record.encodeValue())
+				e.layer.bufferedEncodings[key] = slices.Clone(batch.Encoded)
 				e.layer.Buffered = append(e.layer.Buffered, batch)
 				break
 			}

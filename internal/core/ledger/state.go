@@ -30,6 +30,8 @@ type FinalState interface {
 	// HasChainBlock reports whether reference has the hash and slot of genesis or of a committed chain
 	// block. It may omit one that is more than the maximum lifetime older than the committed head.
 	HasChainBlock(reference protocol.Reference) bool
+	// ReadFinalBlock returns a block that a committed chain block after the last snapshot point has executed.
+	ReadFinalBlock(hash protocol.Hash) (*protocol.Block, error)
 }
 
 // timeoutRecorder is the FinalState of a replay of the log. The log has no anchors, so the replay cannot tell

@@ -7,7 +7,7 @@ import (
 )
 
 // IterateUnpositionedBytes yields the producer of each block that has operations without a position, and their
-// encoded size. Every node stores those bytes, and no quota of the ledger covers them. A batch of Buffered counts with
+// encoded size at this node. It stores those bytes, and no quota of the ledger covers them. A batch of Buffered counts with
 // its outcomes in Resumed, and not at all if it still waits.
 func (d *Diff) IterateUnpositionedBytes() iter.Seq2[protocol.MemberIndex, int] {
 	return func(yield func(protocol.MemberIndex, int) bool) {

@@ -84,6 +84,6 @@ func (d *Document) addDecision(entry ledger.Entry, decision *protocol.EntryProof
 	}
 	d.Status, d.Reason, d.ReasonDetail = DescribeDecision(&decision.Operation)
 	d.DecisionPosition, d.Proof.Decision = &decision.Position, decision.AppendTo(nil)
-	leaf := proof{Operation: decision.Operation.AppendTo(nil), Outcome: protocol.OutcomeApplied, Slot: decision.LeafSlot, InclusionPath: decision.InclusionPath}
-	return verifyInclusion(decision.Position, &leaf, checkpoint)
+	leaf := proof{Outcome: protocol.OutcomeApplied, Slot: decision.LeafSlot, InclusionPath: decision.InclusionPath}
+	return verifyInclusion(decision.Position, &decision.Operation, &leaf, checkpoint)
 }

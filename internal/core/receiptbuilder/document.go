@@ -7,6 +7,7 @@ package receiptbuilder
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 	"unicode/utf8"
@@ -106,7 +107,13 @@ func Build(network *protocol.Network, evidence Evidence) ([]byte, error) {
 	if evidence.Keyring != nil {
 		if key, err := evidence.Keyring.DiscloseKey(evidence.Entry.Operation.GetAttempt()); err == nil {
 			memoKey = key[:]
+		} else if errors.Is(err, memo.ErrDetached) {
+			return nil, fmt.Errorf("build receipt for position %d: %w", evidence.Entry.Position, err)
 		}
+	}
+	if memoKey == nil { // The receipt is then equal at every node.
+		evidence.Entry.Operation = new(*evidence.Entry.Operation)
+		evidence.Entry.Operation.DetachMemo()
 	}
 	var document *Document
 	certified, err := buildChain(network, evidence)
@@ -142,7 +149,7 @@ func buildDocument(network *protocol.Network, evidence Evidence, certified *chai
 	if document.Proof.Slot != 0 {
 		document.Time = network.GetSlotTime(document.Proof.Slot)
 	}
-	if err := verifyInclusion(entry.Position, &document.Proof, checkpoint); err != nil {
+	if err := verifyInclusion(entry.Position, entry.Operation, &document.Proof, checkpoint); err != nil {
 		return nil, err
 	}
 	if document.Proof.Transitions, err = buildTransitions(network, evidence.Transitions, certified.base.Number); err != nil {

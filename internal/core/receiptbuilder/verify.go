@@ -2,7 +2,6 @@ package receiptbuilder
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 
@@ -103,8 +102,8 @@ func verifyFinalization(network *protocol.Network, encoded []byte) (*protocol.Ce
 	return certificate, network.Verify(certificate)
 }
 
-func verifyInclusion(position uint64, claimed *proof, checkpoint protocol.Checkpoint) error {
-	leaf := protocol.HashEntry(position, sha256.Sum256(claimed.Operation), claimed.Outcome, claimed.Slot)
+func verifyInclusion(position uint64, operation *protocol.Operation, claimed *proof, checkpoint protocol.Checkpoint) error {
+	leaf := protocol.HashEntry(position, operation.ComputeHash(), claimed.Outcome, claimed.Slot)
 	path := make([][]byte, len(claimed.InclusionPath))
 	for index := range path {
 		path[index] = claimed.InclusionPath[index][:]

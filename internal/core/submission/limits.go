@@ -26,7 +26,7 @@ func measureBlock(block *protocol.Block) usage {
 }
 
 func measureBatch(batch *protocol.Batch) usage {
-	return usage{len(batch.Encoded), len(batch.Operations), batch.CountSignatures()}
+	return usage{batch.GetSizeBytes(), len(batch.Operations), batch.CountSignatures()}
 }
 
 func measureOperation(operation *protocol.Operation) usage {

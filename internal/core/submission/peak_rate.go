@@ -49,7 +49,7 @@ func (p peakBuckets) chargeEntries(ledgerTime time.Time, epoch *protocol.Epoch, 
 	}
 	if entryCount > 0 {
 		bucket := p[batch.Member].DrainUntil(ledgerTime, epoch.Members[batch.Member].GetQuotaWeight())
-		bucket.ChargeOperations(entryCount, len(batch.Encoded)*entryCount/len(outcomes))
+		bucket.ChargeOperations(entryCount, batch.GetSizeBytes()*entryCount/len(outcomes))
 		p[batch.Member] = bucket
 	}
 }

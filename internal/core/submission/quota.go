@@ -117,7 +117,7 @@ func (q *byteQuotas) chargeBytes(now time.Time, node protocol.MemberIndex, sizeB
 
 // chargeInclusion charges sender for batch in the own block of slot.
 func (q *byteQuotas) chargeInclusion(slot protocol.Slot, sender protocol.MemberIndex, batch *protocol.Batch) {
-	q.chargeBytes(q.network.GetSlotTime(slot), sender, len(batch.Encoded))
+	q.chargeBytes(q.network.GetSlotTime(slot), sender, batch.GetSizeBytes())
 	q.senders[includedBatch{slot, batch.Digest}] = sender
 }
 
@@ -128,8 +128,8 @@ func (q *byteQuotas) limitMessage(now time.Time, sender protocol.MemberIndex, qu
 	batches := q.peaks.selectBatches(now, epoch, message.Batches)
 	bucket, bytesPerSecond := q.refillBucket(now, sender)
 	availableBytes, count := quotaBurstBytes-int(bucket.usedBytes)-queuedBytes, 0
-	for ; count < len(batches) && len(batches[count].Encoded) <= availableBytes; count++ {
-		availableBytes -= len(batches[count].Encoded)
+	for ; count < len(batches) && batches[count].GetSizeBytes() <= availableBytes; count++ {
+		availableBytes -= batches[count].GetSizeBytes()
 	}
 	batches = bucket.selectWithinActionQuota(bucket.appendExempt(batches[:count], message.Batches))
 	isRefused := len(batches) < len(message.Batches)
@@ -198,7 +198,7 @@ func (q *Queue) chargeResumedBatches(now time.Time, diff *ledger.Diff) {
 
 // chargeOutcomes charges sender for the rejections of batch, and refunds its applied decisions.
 func (q *byteQuotas) chargeOutcomes(now time.Time, sender protocol.MemberIndex, batch *protocol.Batch, outcomes []protocol.Outcome) {
-	refundBytes := min(decisionRefundBytes, len(batch.Encoded)/len(outcomes)) * countAppliedDecisions(batch, outcomes)
+	refundBytes := min(decisionRefundBytes, batch.GetSizeBytes()/len(outcomes)) * countAppliedDecisions(batch, outcomes)
 	q.chargeBytes(now, sender, (rejectionCostFactor-1)*countRejectedBytes(batch, outcomes)-refundBytes)
 	bucket, _ := q.refillBucket(now, sender)
 	bucket.exemptBytes[classDecision] = max(0, bucket.exemptBytes[classDecision]-float64(refundBytes))
@@ -234,7 +234,7 @@ func countRejectedBytes(batch *protocol.Batch, outcomes []protocol.Outcome) int 
 			rejectedBytes += sizeBytes
 		}
 	}
-	return len(batch.Encoded) * rejectedBytes / max(1, totalBytes)
+	return batch.GetSizeBytes() * rejectedBytes / max(1, totalBytes)
 }
 
 // visitBatches calls visit for each batch of diff, with the outcomes of its operations.

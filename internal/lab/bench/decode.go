@@ -17,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/workload"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
 // transfer is a node's description of a transfer, in the workload's terms.
@@ -160,15 +161,29 @@ func decodeHash(hash *[32]byte, text string) error {
 	return err
 }
 
+// measureWholeSize returns the size of an encoded operation with its envelope.
+func measureWholeSize(encoded []byte) int {
+	operation, _ := codec.Decode(encoded, protocol.ReadOperation)
+	if !operation.LacksEnvelope() {
+		return len(encoded)
+	}
+	operation.Memo, operation.MemoForm = make([]byte, operation.GetMemoSizeBytes()), protocol.MemoDetachable
+	return len(operation.AppendTo(nil))
+}
+
 // isBoundToHash reports whether the entry's fields are those that its operation hash commits to, by
 // rebuilding the encoding up to the sealed memo.
 func isBoundToHash(load *workload.Workload, source *client.Entry, entry history.Entry) bool {
-	const transferKind = 1
+	const transferKind, detachableFlag = 1, 32
+	kind := byte(transferKind)
+	if len(source.Encoded) > 0 {
+		kind |= source.Encoded[0] & detachableFlag
+	}
 	appendText := func(buffer []byte, text string) []byte {
 		return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
 	}
 	id := load.GetID(entry.Number)
-	prefix := append(binary.AppendUvarint([]byte{transferKind}, uint64(entry.Debtor)), id[:]...)
+	prefix := append(binary.AppendUvarint([]byte{kind}, uint64(entry.Debtor)), id[:]...)
 	prefix = appendText(binary.AppendUvarint(prefix, uint64(source.ExpiresAt.UnixMilli())), source.DebitAccount)
 	prefix = appendText(binary.AppendUvarint(prefix, uint64(entry.Creditor)), source.CreditAccount)
 	prefix = append(binary.AppendUvarint(prefix, entry.Amount), source.Currency...)

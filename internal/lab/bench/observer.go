@@ -137,7 +137,7 @@ func (r *run) sampleState(ctx context.Context, n *node, ledgerSize uint64) {
 			r.record.AddViolation(history.RuleDivergence, "node %d: the fields at position %d are not those of its operation hash", n.index, entry.Position)
 		}
 		r.sampledEntryCount.Add(1)
-		r.sampledOverheadBytes.Add(int64(len(source.Encoded) - int(load.Requests[entry.Number].MemoSizeBytes)))
+		r.sampledOverheadBytes.Add(int64(measureWholeSize(source.Encoded) - int(load.Requests[entry.Number].MemoSizeBytes)))
 		if index == 0 {
 			r.sampleBalance(ctx, n, entry.Debtor, entry.DebitAccount)
 			r.sampleBalance(ctx, n, entry.Creditor, entry.CreditAccount)

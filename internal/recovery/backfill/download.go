@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
@@ -88,8 +88,7 @@ func (s *Service) fillGaps(ctx context.Context) error {
 func (s *Service) fillGap(ctx context.Context, gap statestore.Gap, certificate *protocol.Certificate) error {
 	holders := s.findHolders(ctx, gap)
 	for sources, isOpen := slices.Clone(holders), true; len(sources) > 0 && isOpen && ctx.Err() == nil; gap, isOpen = s.findGap(gap.FirstPosition) {
-		// Each page has a random source, so one that is slow on purpose delays only its share.
-		index := rand.IntN(len(sources))
+		index := slices.Index(sources, s.selectSource(sources))
 		isAdded, err := s.addPage(ctx, gap, sources[index], holders, certificate)
 		if err != nil {
 			return err
@@ -172,6 +171,11 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 		s.isRoundDisputed = true
 		s.falseResponses.Inc()
 		s.Logger.Warn("the holders of a page of the backfill disagree on its times, one is silent, or the only one sends no certificates", "peer", peerName)
+		return false, nil
+	}
+	if errors.Is(err, memo.ErrDetached) { // An honest source may lack the envelope.
+		s.hasLackedEnvelope = true
+		s.incompletePages.Inc()
 		return false, nil
 	}
 	if errors.Is(err, statestore.ErrInvalidPage) {

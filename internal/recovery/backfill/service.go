@@ -55,10 +55,11 @@ type Service struct {
 	Config
 	requests chan peerRequest
 
-	verifiedEntries, falseResponses, droppedRequests, servedBytes prometheus.Counter
+	verifiedEntries, falseResponses, incompletePages, droppedRequests, servedBytes prometheus.Counter
 
 	// Only Run uses these. A round is one search for holders with its downloads.
 	isRoundDisputed    bool
+	hasLackedEnvelope  bool
 	disputedRoundCount int // Of the latest rounds that a dispute has left without progress.
 
 	// auditPathSemaphore has capacity 1, so that with Run the node stays within the maxPeerRequestCount of its peers.
@@ -86,6 +87,7 @@ func NewService(config Config) *Service {
 		openRequests: map[uint64]openRequest{}, auditPathSemaphore: make(chan struct{}, 1),
 		verifiedEntries: newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
 		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times the other holders did not confirm."),
+		incompletePages: newCounter("incomplete_pages_total", "Pages that lacked the envelope of one of the member's memos."),
 		droppedRequests: newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),
 		servedBytes:     newCounter("served_bytes_total", "Backfill data sent to peers."),
 	}
@@ -175,6 +177,7 @@ func (s *Service) RunServer(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			filterEntries(response.Page.Entries, s.Network.GetPeerEpoch().GetOwner(request.from))
 			s.mutex.Lock()
 			s.requestCounts[request.from]--
 			s.mutex.Unlock()

@@ -137,7 +137,7 @@ func TestBackfillServerRespondsToEveryRange(t *testing.T) {
 		cluster.extendChain(6)
 		node, responses := cluster.startNode(0, vfs.NewMem()), make(chan *backfill.Response)
 		cluster.commitUpTo(node, 6)
-		service := backfill.NewService(backfill.Config{State: node.State, Send: func(envelope protocol.Envelope) { responses <- envelope.Message.(*backfill.Response) }})
+		service := backfill.NewService(backfill.Config{Network: node.Network, State: node.State, Send: func(envelope protocol.Envelope) { responses <- envelope.Message.(*backfill.Response) }})
 		go func() { require.NoError(t, service.RunServer(t.Context())) }()
 		size := node.State.GetHead().Checkpoint.LedgerSize
 		positions := []uint64{0, 1, size - 1, size, size + 1, math.MaxUint64 - 1, math.MaxUint64}

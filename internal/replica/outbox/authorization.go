@@ -17,6 +17,7 @@ func (a Authorizer) authorizeAttempts(indexes ...int) error {
 // compareContent defines it. memo is the plaintext of the operation's memo.
 func EncodeContent(operation *protocol.Operation, memo []byte) []byte {
 	content := *operation
+	content.MemoForm = protocol.MemoInline
 	content.ExpiresAtMs, content.Memo, content.Payload = 0, memo, GetPayloadContent(operation)
 	content.Extensions = protocol.Extensions(nil).ReplaceValue(protocol.ExtensionLabel, operation.Extensions.GetValue(protocol.ExtensionLabel))
 	return content.AppendTo(nil)

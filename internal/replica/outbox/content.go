@@ -14,7 +14,7 @@ func (m *Machine) compareContent(submitted, stored *protocol.Operation) error {
 		return nil
 	}
 	field := findDifferentField(submitted, stored)
-	if field == "" && !bytes.Equal(submitted.Memo, stored.Memo) {
+	if field == "" && !submitted.HasEqualEnvelope(stored) {
 		submittedMemo, submittedErr := m.config.Keyring.Open(submitted)
 		storedMemo, storedErr := m.config.Keyring.Open(stored)
 		if (submittedErr != nil || storedErr != nil) && len(submitted.Memo) > 0 && len(stored.Memo) > 0 {

@@ -51,16 +51,16 @@ type Submission struct {
 	// LimitDefaultExpiry may be set before the first PrepareRows.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
 
-	machine                      *Machine
-	operations                   []protocol.Operation
-	preparedCount, admittedCount int
-	times                        ledgerTimes
-	refusal, loadErr             error
-	rowRefusal                   error // That of an earlier row, which the later ones must not overtake.
-	postponed                    postponedRows
-	isUnordered                  bool
-	mayPredateVersion4           bool
-	request                      *orderedRequest // Nil if the operations have no order.
+	machine                        *Machine
+	operations                     []protocol.Operation
+	preparedCount, admittedCount   int
+	times                          ledgerTimes
+	refusal, loadErr               error
+	rowRefusal                     error // That of an earlier row, which the later ones must not overtake.
+	postponed                      postponedRows
+	isUnordered                    bool
+	isVersion4, mayPredateVersion4 bool
+	request                        *orderedRequest // Nil if the operations have no order.
 }
 
 // BeginSubmission starts a request for operations, whose memos are sealed. An ExpiresAtMs of 0 selects
@@ -70,7 +70,7 @@ func (m *Machine) BeginSubmission(operations []protocol.Operation, refusal error
 	if s.refusal == nil && s.times.currentMs > s.times.maxExpiryMs {
 		s.refusal = fmt.Errorf("%w: the last checkpoint is older than the maximum lifetime", ErrOverloaded)
 	}
-	s.loadErr = m.checkLoad()
+	s.loadErr, s.isVersion4 = m.checkLoad(), m.final.Configuration.IsVersion4()
 	if len(operations) > 1 {
 		s.request = &orderedRequest{rows: make([]*record, 0, len(operations))}
 	}
@@ -91,9 +91,17 @@ func (s *Submission) PrepareRows() {
 			times.defaultExpiryMs, result.Err = s.LimitDefaultExpiry(operation, times.defaultExpiryMs)
 		}
 		if result.Err == nil {
-			result.Operation, result.Err = s.machine.normalizeOperation(*operation, times)
+			result.Operation, result.Err = s.machine.normalizeOperation(s.selectMemoForm(*operation), times)
 		}
 	}
+}
+
+// selectMemoForm makes the memo detachable, unless the attempt may be one of protocol version 3, or a counter leg has fixed the form.
+func (s *Submission) selectMemoForm(operation protocol.Operation) protocol.Operation {
+	if s.isVersion4 && !s.mayPredateVersion4 && !operation.HasAgreedMemo() {
+		operation.MarkDetachable()
+	}
+	return operation
 }
 
 // AdmitRows stores or refuses the prepared operations of s.

@@ -111,9 +111,9 @@ func (s *server) findAcceptanceDeadline(operation *protocol.Operation) (reserved
 	} else if err != nil {
 		return reserved, deadline, "", err
 	}
-	memo, _ := s.openMemo(reserved.Operation)
+	memo, _, err := s.openMemo(reserved.Operation)
 	deadline, path = s.findMessageDeadline(reserved, memo)
-	return reserved, deadline, path, nil
+	return reserved, deadline, path, err
 }
 
 // checkBatchDeadlines returns the reason to refuse the new attempts of batch, if it accepts a transfer to this node's

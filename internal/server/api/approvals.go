@@ -192,7 +192,7 @@ func (s *server) describeApproval(approval tokenstore.Approval, omitMemo bool) (
 	if isSent {
 		operation, err = s.describeCurrentState(state, omitMemo)
 	} else {
-		operation = s.describeState(state, omitMemo)
+		operation, err = s.describeEntry(state, omitMemo)
 	}
 	return client.Approval{
 		ID: approval.ID.String(), Status: approval.Decision.String(), RequestedBy: approval.RequestedBy, DecidedBy: approval.DecidedBy,

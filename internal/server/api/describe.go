@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"sort"
 	"strings"
 	"time"
@@ -55,16 +56,19 @@ func (s *server) selectConfiguration(state *outbox.State) *protocol.Configuratio
 
 // openMemo returns no text for a memo of other members or an unreadable one. A client that signs its
 // own batches can encrypt any bytes, and JSON carries only UTF-8.
-func (s *server) openMemo(operation *protocol.Operation) (text string, isUnreadable bool) {
+func (s *server) openMemo(operation *protocol.Operation) (text string, isUnreadable bool, _ error) {
 	if len(operation.Memo) == 0 {
-		return "", false
+		return "", false, nil
 	}
 	plaintext, err := s.Keyring.Open(operation)
+	if errors.Is(err, memo.ErrDetached) {
+		return "", false, fmt.Errorf("operation %s: %w", operation.ID, err)
+	}
 	text = string(plaintext)
 	if !utf8.ValidString(text) { // The check is several times as fast as the conversion.
 		text = strings.ToValidUTF8(text, "\uFFFD")
 	}
-	return text, errors.Is(err, memo.ErrUnreadable)
+	return text, errors.Is(err, memo.ErrUnreadable), nil
 }
 
 func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client.Checkpoint {
@@ -80,16 +84,16 @@ func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client
 	}
 }
 
-// describeEntry is describeState, except that an applied decision has the memo of its transfer.
+// describeEntry is describeState with the memo, which for an applied decision is that of its transfer.
 func (s *server) describeEntry(state outbox.State, omitMemo bool) (description client.Operation, err error) {
-	if description = s.describeState(state, true); !omitMemo {
+	if description = s.describeState(state); !omitMemo {
 		description.Memo, description.IsMemoUnreadable, err = s.openEntryMemo(state.Operation, state.Outcome)
 		description.Payment = iso20022.DecodeDetails(description.Memo)
 	}
 	return description, err
 }
 
-func (s *server) describeState(state outbox.State, omitMemo bool) client.Operation {
+func (s *server) describeState(state outbox.State) client.Operation {
 	operation := state.Operation
 	description := client.Operation{
 		Type:      operation.Kind.String(),
@@ -111,10 +115,6 @@ func (s *server) describeState(state outbox.State, omitMemo bool) client.Operati
 	}
 	if operation.Kind == protocol.KindExchange {
 		description.CounterLeg = describeCounterLegIn(configuration, operation.Payload)
-	}
-	if !omitMemo {
-		description.Memo, description.IsMemoUnreadable = s.openMemo(operation)
-		description.Payment = iso20022.DecodeDetails(description.Memo)
 	}
 	switch {
 	case state.Status == outbox.StatusPending:

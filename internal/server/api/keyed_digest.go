@@ -33,9 +33,9 @@ func (s *server) computeMemoDigest(ctx context.Context, operation *protocol.Oper
 	if operation.Member != s.Self || len(operation.Memo) == 0 {
 		return "", false
 	}
-	memo, isUnreadable := s.openMemo(operation)
+	memo, isUnreadable, openErr := s.openMemo(operation)
 	digest, err := s.ComputeKeyedDigest(ctx, paymentfile.ComputeMemoDigest(operation.ID.String(), memo))
-	if isUnreadable || err != nil {
+	if isUnreadable || openErr != nil || err != nil {
 		return "", true
 	}
 	return digest, false

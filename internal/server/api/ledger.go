@@ -33,7 +33,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	}
 	stream := newResponseStream(writer, binaryContentType)
 	appendEntry := func(entry ledger.Entry) error {
-		stream.Write(ledger.AppendEntry(stream.AvailableBuffer(), entry))
+		stream.Write(ledger.AppendEntryCore(stream.AvailableBuffer(), entry))
 		return nil
 	}
 	logFormat := s.Store.GetLogFormat()
@@ -50,7 +50,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 			description.Outcome, description.OperationHash = uint8(entry.Outcome), entry.Operation.Hash.String()
 			description.LeafSlot = uint64(logFormat.GetLeafSlot(entry.Position, entry.Slot))
 			if includeEncoding {
-				description.Encoded = entry.Operation.AppendTo(description.Encoded[:0])
+				description.Encoded = entry.Operation.AppendCore(description.Encoded[:0])
 			}
 			if entry.Position > from {
 				stream.WriteByte(',')

@@ -171,7 +171,9 @@ func (s *server) buildFromBasis(findOriginal stateFinder, kind protocol.Operatio
 	}
 	if err == nil && kind == protocol.KindAcceptance && entry.Outcome == protocol.OutcomeReserved {
 		// The acceptance would let the debtor prove that this member agreed to a memo which it never read.
-		if memo, isUnreadable := s.openMemo(entry.Operation); isUnreadable {
+		if memo, isUnreadable, openErr := s.openMemo(entry.Operation); openErr != nil {
+			err = openErr
+		} else if isUnreadable {
 			err = newFieldProblem(http.StatusUnprocessableEntity, "original_id", "this node cannot decrypt the memo of %s; refuse the transfer", key.ID)
 		} else {
 			err = s.applyMessageDeadline(&operation, entry, memo)

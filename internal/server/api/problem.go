@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
@@ -60,6 +61,8 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return problem
 	}
 	switch {
+	case errors.Is(err, memo.ErrDetached):
+		return newProblem(http.StatusGone, client.CodeHistoryPruned, "%v; ask another node of this member, or set omit_memos", err)
 	case errors.Is(err, errRejectedAction):
 		return withReason("FF01", newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err))
 	case errors.Is(err, outbox.ErrBatchRefused):

@@ -112,8 +112,7 @@ func (s *server) openEntryMemo(operation *protocol.Operation, outcome protocol.O
 	if operation.Kind.IsDecision() && outcome == protocol.OutcomeApplied && memberhistory.IsParty(s.Self, operation) {
 		return s.openOriginalMemo(operation)
 	}
-	text, isUnreadable = s.openMemo(operation)
-	return text, isUnreadable, nil
+	return s.openMemo(operation)
 }
 
 // openOriginalMemo is openMemo for the transfer that linked names. The member must be a party, and linked must be applied.
@@ -132,8 +131,7 @@ func (s *server) openOriginalMemo(linked *protocol.Operation) (text string, isUn
 	} else if transfer.Operation.Hash != link.Hash {
 		return "", false, nil // linked is of an abandoned branch, and the final ledger has another entry at link.Position.
 	}
-	text, isUnreadable = s.openMemo(transfer.Operation)
-	return text, isUnreadable, nil
+	return s.openMemo(transfer.Operation)
 }
 
 func (s *server) listReservations(writer http.ResponseWriter, request *http.Request) error {
@@ -161,7 +159,10 @@ func (s *server) listReservations(writer http.ResponseWriter, request *http.Requ
 			if err := s.checkLedgerContinues(outbox.NewFinalState(entry)); err != nil {
 				return nil, err
 			}
-			description := s.describeState(outbox.NewFinalState(entry), omitMemos)
+			description, err := s.describeEntry(outbox.NewFinalState(entry), omitMemos)
+			if err != nil {
+				return nil, err
+			}
 			description.DecisionDeadline = s.Network.GetSlotTime(head.Records.GetDeadlineSlot(reservation))
 			meter.addRow(&description)
 			page.Reservations = append(page.Reservations, description)

@@ -95,7 +95,9 @@ func (s *server) describeStatementLine(line *statestore.StatementLine, currency 
 		return entry, err
 	}
 	if !omitMemo {
-		entry.Memo, entry.IsMemoUnreadable = s.openMemo(operation)
+		if entry.Memo, entry.IsMemoUnreadable, err = s.openMemo(operation); err != nil {
+			return nil, err
+		}
 	}
 	entry.Creditor = s.describeAgent(s.Self)
 	if opposite, isFound := s.findOppositePosting(operation, line.Posting); isFound {

@@ -136,6 +136,11 @@ func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boun
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidPage, err)
 	}
+	for _, entry := range page.Entries {
+		if err := memberhistory.CheckEnvelope(s.config.Self, entry); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidPage, err)
+		}
+	}
 	// The archive comes first, so that every entry of the member history has its proof after a crash.
 	if err := s.archive.useDatabase(func(database *pebbledb.DB) error { return s.archivePage(database, page, certificate, false) }); err != nil {
 		return err

@@ -32,8 +32,13 @@ func newBlockCache(source BlockReader) *blockCache {
 }
 
 func estimateDecodedSize(block *protocol.Block) int {
-	return int(unsafe.Sizeof(protocol.Header{})) + len(block.Parents)*len(protocol.Hash{}) + int(block.BodySizeBytes) +
+	return int(unsafe.Sizeof(protocol.Header{})) + len(block.Parents)*len(protocol.Hash{}) + block.GetHeldSizeBytes() +
 		len(block.Batches)*int(unsafe.Sizeof(protocol.Batch{})) + int(block.OperationCount)*int(unsafe.Sizeof(protocol.Operation{}))
+}
+
+// ReadFinalBlock implements ledger.FinalState. Pruning keeps the blocks that follow the oldest snapshot.
+func (s *Store) ReadFinalBlock(hash protocol.Hash) (*protocol.Block, error) {
+	return s.blocks.readBlock(hash)
 }
 
 func (c *blockCache) readBlock(hash protocol.Hash) (*protocol.Block, error) {

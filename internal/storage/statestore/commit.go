@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
 // maxRetainedBufferBytes bounds the encoding buffer that is kept between commits.
@@ -88,6 +89,9 @@ func (s *Store) buildStateChange(diff *ledger.Diff, earlierChanges []stateChange
 	change.keys = make([]protocol.OperationKey, 0, len(diff.Outcomes))
 	selfPaidAccounts := map[string]bool{}
 	for entry := range diff.GetEntries() {
+		if err := memberhistory.CheckEnvelope(s.config.Self, entry); err != nil {
+			return change, err
+		}
 		operation := entry.Operation
 		change.keys = append(change.keys, operation.GetKey())
 		if operation.Member == s.config.Self && operation.Creditor == s.config.Self && entry.Outcome == protocol.OutcomeApplied &&

@@ -155,7 +155,7 @@ func (s *Store) appendEntries(entries []ledger.Entry, record *ChainRecord, from,
 	}
 	for _, resumed := range record.resumed {
 		if firstPosition, isNeeded := takePositions(resumed.outcomes); isNeeded {
-			batch, err := protocol.DecodeBatch(resumed.encoded)
+			batch, err := protocol.DecodeFilteredBatch(resumed.encoded)
 			if err != nil {
 				return nil, fmt.Errorf("%w: the batch at position %d: %w", ErrCorrupt, firstPosition, err)
 			}

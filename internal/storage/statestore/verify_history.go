@@ -120,7 +120,7 @@ func (s *Store) verifyOwnPage(entries []ledger.Entry) (err error) {
 		if entry.Position < s.GetCoverage().FirstPosition {
 			certified, err = s.verifyInclusion(entry, certified)
 		}
-		if err := errors.Join(err, s.verifyIndexes(entry)); err != nil {
+		if err := errors.Join(err, s.verifyIndexes(entry), memberhistory.CheckEnvelope(s.config.Self, entry)); err != nil {
 			return fmt.Errorf("the member's entry at position %d: %w", entry.Position, err)
 		}
 	}

@@ -213,7 +213,7 @@ func (e *Exporter) fetchPage(ctx context.Context, from uint64, count int) (page 
 	for page.entryCount < len(entries) && page.err == nil {
 		payload := slices.Grow(startEntryFrame(from+uint64(page.entryCount)), entryFrameSizeBytes+protocol.MaxMemoBytes)
 		for ; page.entryCount < len(entries) && len(payload) < entryFrameSizeBytes; page.entryCount++ {
-			payload = ledger.AppendEntry(payload, entries[page.entryCount])
+			payload = ledger.AppendEntryCore(payload, entries[page.entryCount])
 		}
 		page.err = durablefile.WriteFrame(&page.frames, payload)
 	}

@@ -24,6 +24,11 @@ func (replayState) FindConsumption(protocol.OperationKey) (ledger.Consumption, b
 
 func (replayState) HasChainBlock(protocol.Reference) bool { return true }
 
+// ReadFinalBlock is never called, because the rebuilt batches have no sequence.
+func (replayState) ReadFinalBlock(hash protocol.Hash) (*protocol.Block, error) {
+	return nil, fmt.Errorf("an export does not have block %s", hash)
+}
+
 // ListTimeouts selects the recorded timeouts. executePending reports each that the executor does not reproduce.
 func (s replayState) ListTimeouts(slot protocol.Slot) (keys []protocol.OperationKey) {
 	for _, entry := range s.pending[:s.countTimeouts()] {

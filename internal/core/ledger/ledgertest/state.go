@@ -23,6 +23,8 @@ type State struct {
 	accounts     map[accountKey]ledger.Account
 	consumptions map[protocol.OperationKey]ledger.Consumption
 	chainBlocks  map[protocol.Reference]bool
+	// bufferingBlocks are those that have a batch of the sequence buffer.
+	bufferingBlocks map[protocol.Hash]*protocol.Block
 }
 
 // NewState returns the genesis state for an opening balances file.
@@ -32,6 +34,8 @@ func NewState(network *protocol.Network, balances []byte) (*State, error) {
 		accounts:     map[accountKey]ledger.Account{},
 		consumptions: map[protocol.OperationKey]ledger.Consumption{},
 		chainBlocks:  map[protocol.Reference]bool{{Block: network.GenesisHash}: true},
+
+		bufferingBlocks: map[protocol.Hash]*protocol.Block{},
 	}
 	supply := map[protocol.CurrencyCode]uint64{}
 	if err := network.ReadOpeningBalances(bytes.NewReader(balances), func(opening protocol.OpeningBalance) error {
@@ -66,6 +70,9 @@ func (s *State) Commit(diffs []*ledger.Diff) {
 		for entry := range diff.GetEntries() {
 			s.consumptions[entry.Operation.GetKey()] = ledger.Consumption{Position: entry.Position, Slot: entry.Slot}
 		}
+		for _, batch := range diff.Buffered {
+			s.bufferingBlocks[batch.Block.Hash] = batch.Block
+		}
 		s.chainBlocks[protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}] = true
 		if s.head = diff.Summary; diff.Checkpoint.EndsEpoch() {
 			s.network.AddEpoch(diff.Configuration)
@@ -94,6 +101,16 @@ func (s *State) HasChainBlock(reference protocol.Reference) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.chainBlocks[reference] && s.getAgeMs(reference.Slot) <= s.network.Timing.MaxLifetimeMs
+}
+
+// ReadFinalBlock implements ledger.FinalState. It has only the blocks that an executor can request.
+func (s *State) ReadFinalBlock(hash protocol.Hash) (*protocol.Block, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if block := s.bufferingBlocks[hash]; block != nil {
+		return block, nil
+	}
+	return nil, fmt.Errorf("block %s has no buffered batch", hash)
 }
 
 func (s *State) getAgeMs(slot protocol.Slot) int64 {

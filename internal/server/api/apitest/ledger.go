@@ -1,5 +1,5 @@
 // Package apitest runs the API over the real submission service, executor and state store, with a
-// single producer that the test drives in place of consensus.
+// single producer that the test drives in place of consensus. Each node gets only the envelopes of its own member.
 package apitest
 
 import (
@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -194,9 +195,10 @@ func (l *Ledger) executeBatches(batches []*protocol.Batch, droppedBlockCount int
 	l.checkError(err)
 	l.chain = append(chain, diff)
 	for _, node := range l.listRunningNodes() {
-		node.chain.Store(new(l.chain))
-		node.submissions.HandleBlock(block)
-		node.submissions.HandleTentativeChain(l.chain)
+		filtered := ledgertest.FilterDiffs(l.chain, node.index)
+		node.chain.Store(&filtered)
+		node.submissions.HandleBlock(ledgertest.FilterBlock(block, node.index))
+		node.submissions.HandleTentativeChain(filtered)
 	}
 }
 
@@ -213,11 +215,11 @@ func (l *Ledger) Commit() {
 	diffs := l.executor.Finalize(tip.Checkpoint.Block)
 	l.commits = append(l.commits, commit{diffs, certificate})
 	for _, node := range l.listRunningNodes() {
-		l.checkError(node.store.Commit(diffs, certificate))
+		l.checkError(node.store.Commit(ledgertest.FilterDiffs(diffs, node.index), certificate))
 	}
 	// Every store has an entry before its submission returns, so a test can read it at another node.
 	for _, node := range l.listRunningNodes() {
-		node.submissions.HandleCommit(diffs)
+		node.submissions.HandleCommit(ledgertest.FilterDiffs(diffs, node.index))
 	}
 	l.executor.MarkCommitted(tip.Height)
 	l.chain = nil

@@ -152,7 +152,7 @@ func newScanner[T any](values []T) func(func(T) error) error {
 	}
 }
 
-// FillGaps backfills the member history of node from the first node.
+// FillGaps backfills the member history of node from a store with every envelope.
 func (l *Ledger) FillGaps(node *Node) { l.fillGapsWith(node, node.store.FillGap) }
 
 // FillGapsWithDisputedSlots is FillGaps with pages whose slots no other member confirms.
@@ -163,9 +163,22 @@ func (l *Ledger) FillGapsWithDisputedSlots(node *Node) {
 }
 
 func (l *Ledger) fillGapsWith(node *Node, addPage func(statestore.ProvenPage, *protocol.Certificate) error) {
+	config := l.getStoreConfig(0, l.t.TempDir())
+	config.Blocks, config.Network = l, protocol.NewNetwork(l.fixture.Genesis)
+	source, err := statestore.Open(config)
+	l.checkError(err)
+	defer source.Close()
 	for gaps := node.store.GetCoverage().Gaps; len(gaps) > 0; gaps = node.store.GetCoverage().Gaps {
 		gap, head := gaps[len(gaps)-1], node.store.GetHead()
-		page, err := l.Nodes[0].store.ReadProvenPage(gap.FirstPosition, gap.EndPosition, head.Checkpoint.LedgerSize, 1<<20)
+		l.mutex.Lock()
+		commits := l.commits
+		l.mutex.Unlock()
+		for _, next := range commits {
+			if next.diffs[0].Height > source.GetHead().Height {
+				l.checkError(source.Commit(next.diffs, next.certificate))
+			}
+		}
+		page, err := source.ReadProvenPage(gap.FirstPosition, gap.EndPosition, head.Checkpoint.LedgerSize, 1<<20)
 		l.checkError(err)
 		l.checkError(addPage(page, head.Certificate))
 	}
