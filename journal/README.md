@@ -76,6 +76,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Deadlines in execution](deadlines.md)
 - [Quotas of entries and memory](ledger-quotas.md)
 - [Memo envelope](memo-envelope.md)
+- [Detached memos](detached-memos.md)
 - [Memos are not padded](memo-padding.md)
 - [Receipt format](receipt-format.md)
 - [Replaying the log without blocks](audit-replay.md)

@@ -18,20 +18,20 @@ reads. [Signing](../docs/signing.md#detachable-memos) has the layout.
 | What does a proof in a return or recall hold? | The core of the original. Any node can build it, and it is up to 2.2 KB smaller. | |
 | What does a cancellation hold? | The whole attempt, as opaque bytes that are never filtered. | Its core. The envelope is in no other entry, so the member's other nodes could not show what was cancelled, or compare a rerun of a file with it. |
 | Who sets the flag at a node? | The outbox, once its own final epoch has version 4. An attempt of version 3 is never changed. | The API, when it encrypts. It can see the activation before the outbox does, and approvals store its result. |
-| And for an exchange? | The creditor. The debtor uses the form for which the signature is valid, so an offer from before the activation stays usable. | A marker in the signature field, which already has two optional parts. |
+| And for an exchange? | Nobody, although the protocol permits it. Exchanges are few, and the creditor's signature fixes the form. | The creditor flags it, and the debtor tries both forms. That worked, but a signing debtor of release 0.3.0 got `invalid_signature`. |
 | What do ledger pages and exports hold? | Cores. They are equal at all nodes, and `operation_hash` stays the SHA-256 of `encoded`. | What the node holds. |
 
 ## Cost
 
-`go test -run '^$' -bench DetachedMemos -count 2 ./internal/protocol`, on a shared Xeon at 2.8 GHz under load: batches of 10 transfers with envelopes of 530 bytes.
+`go test -run '^$' -bench DetachedMemos ./internal/protocol`, three times, on a shared Xeon at 2.8 GHz under load: batches of 10 transfers with envelopes of 530 bytes.
 
 | Per transfer | µs | Allocations per batch |
 |---|---|---|
-| Decode, unflagged | 1.11, 1.14 | 2 |
-| Decode, flagged and whole | 1.52, 1.64 | 3 |
-| Decompress and decode, filtered | 0.88, 0.92 | 2 |
-| Build and compress the core, once per block | 0.44, 0.46 | 0 |
-| Encode for one more recipient | 0.06, 0.07 | 0 |
+| Decode, unflagged | 1.31, 1.05, 1.23 | 2 |
+| Decode, flagged and whole | 1.59, 1.41, 1.64 | 3 |
+| Decompress and decode, filtered | 0.97, 0.88, 1.05 | 2 |
+| Build and compress the core, once per block | 0.44, 0.53, 0.45 | 0 |
+| Encode for one more recipient | 0.08, 0.07, 0.08 | 0 |
 
 The added allocation keeps the envelopes' hashes, so that building the core hashes nothing again.
 
@@ -69,3 +69,14 @@ The API responds with 410 for an own operation without its envelope. For other m
 event of a failover stream has `is_memo_unreadable`. A 410 there would end failover to most nodes.
 
 The API's test fixture gives each node only its own envelopes, so its existing tests cover the readers.
+
+## Released clients
+
+We ran them against the API of a ledger on version 4.
+
+| Program | Result |
+|---|---|
+| `transfer --memo` of releases 0.1.0, 0.2.0 and 0.3.0 | Pays, and shows the memo |
+| `client.Signer` of 0.3.0: a transfer, and either side of an exchange | Pays |
+| The same for a return. Acceptances, refusals and recalls share its code. | Cannot decode the proof of a flagged transfer, and signs nothing. The proof must have the transfer's hash, so no node can help. |
+| `receipt verify` and `audit export` of 0.3.0 | Fail, as they do for every certificate of version 4 |

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -143,16 +144,16 @@ func (n *node) restoreBackup(usesSnapshot bool) {
 }
 
 func (n *node) deliverTentativeBlock(diff *ledger.Diff) {
-	chain := []*ledger.Diff{diff}
+	chain := ledgertest.FilterDiffs([]*ledger.Diff{diff}, n.member)
 	n.tentativeChain.Store(&chain)
-	n.submissions.HandleBlock(diff.Blocks[0])
+	n.submissions.HandleBlock(chain[0].Blocks[0])
 	n.submissions.HandleTentativeChain(chain)
 }
 
 // deliverCommits gives the node the commits that it lacks.
 func (n *node) deliverCommits() {
 	for _, missed := range n.cluster.commits[n.store.GetHead().Height:] {
-		diffs := []*ledger.Diff{missed.diff}
+		diffs := ledgertest.FilterDiffs([]*ledger.Diff{missed.diff}, n.member)
 		n.deliverTentativeBlock(missed.diff)
 		checkError(n.store.Commit(diffs, missed.certificate))
 		n.submissions.HandleCommit(diffs)

@@ -1,7 +1,6 @@
 package operationbuilder
 
 import (
-	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -32,9 +31,6 @@ func BuildOffer(genesisHash protocol.Hash, epoch *protocol.Epoch, creditor proto
 	seed := memo.GenerateSeed(epoch.Members[offer.Exchange.Member].Keys.Memo, epoch.Members[creditor].Keys.Memo)
 	offer.memoSeed = seed[:]
 	err = sealAgreedMemo(genesisHash, epoch, &offer.Exchange, seed)
-	if epoch.IsVersion4() {
-		offer.Exchange.MarkDetachable()
-	}
 	return offer, err
 }
 
@@ -67,10 +63,6 @@ func BuildExchange(genesisHash protocol.Hash, epoch *protocol.Epoch, debtor prot
 	exchange.Payload = leg.AppendTo(nil)
 	if err == nil && seed != nil {
 		err = sealAgreedMemo(genesisHash, epoch, &exchange, memo.Seed(seed))
-		detachable := Offer{Exchange: exchange, Leg: leg}
-		if detachable.Exchange.MarkDetachable(); ed25519.Verify(leg.Key[:], detachable.BuildMessage(genesisHash), leg.Signature[:]) {
-			exchange = detachable.Exchange
-		}
 	}
 	return exchange, seed != nil, err
 }

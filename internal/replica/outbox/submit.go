@@ -96,7 +96,7 @@ func (s *Submission) PrepareRows() {
 	}
 }
 
-// selectMemoForm makes the memo detachable, unless the attempt may be one of protocol version 3, or a counter leg has fixed the form.
+// selectMemoForm makes the memo detachable, unless the attempt may be one of protocol version 3, or a counter leg has signed it.
 func (s *Submission) selectMemoForm(operation protocol.Operation) protocol.Operation {
 	if s.isVersion4 && !s.mayPredateVersion4 && !operation.HasAgreedMemo() {
 		operation.MarkDetachable()

@@ -98,7 +98,7 @@ func TestMemosOfVersion3StayValidAfterTheActivation(t *testing.T) {
 		must(node.Client.SubmitTransfer(ctx, pending, untilTerminal)).ID:         false,
 		must(node.Client.SubmitExchange(ctx, earlierExchange, untilTerminal)).ID: false,
 		must(node.Client.SubmitTransfer(ctx, later, untilTerminal)).ID:           true,
-		must(node.Client.SubmitExchange(ctx, laterExchange, untilTerminal)).ID:   true,
+		must(node.Client.SubmitExchange(ctx, laterExchange, untilTerminal)).ID:   false, // Debtors of release 0.3.0 build only that form.
 	} {
 		received := must(ledger.Nodes[1].Client.GetTransfer(ctx, remitter, id, untilTerminal))
 		require.Equal(t, []any{client.StatusFinal, pending.Memo, isDetachable}, []any{received.Status, received.Memo, readEncodedOperation(t, node, id).IsDetachable()})

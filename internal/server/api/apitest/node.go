@@ -18,6 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
@@ -72,7 +73,7 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 
 func (l *Ledger) getStoreConfig(member protocol.MemberIndex, directory string) statestore.Config {
 	return statestore.Config{
-		Directory: directory, FS: vfs.Default, Network: l.network, Self: member, Blocks: l,
+		Directory: directory, FS: vfs.Default, Network: l.network, Self: member, Blocks: ledgertest.FilteredBlocks{ReadWholeBlock: l.ReadBlock, Member: member},
 		NewReferences: api.NewReferenceFactory(member, [][32]byte{protocoltest.GetSeed(member, "memo")}),
 		OpenBalances:  func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(l.fixture.Balances)), nil },
 	}
