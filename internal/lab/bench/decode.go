@@ -174,10 +174,10 @@ func measureWholeSize(encoded []byte) int {
 // isBoundToHash reports whether the entry's fields are those that its operation hash commits to, by
 // rebuilding the encoding up to the sealed memo.
 func isBoundToHash(load *workload.Workload, source *client.Entry, entry history.Entry) bool {
-	const transferKind, detachableFlag = 1, 32
+	const transferKind, detachableFlag, extensionsFlag = 1, 32, 64
 	kind := byte(transferKind)
 	if len(source.Encoded) > 0 {
-		kind |= source.Encoded[0] & detachableFlag
+		kind |= source.Encoded[0] & (detachableFlag | extensionsFlag)
 	}
 	appendText := func(buffer []byte, text string) []byte {
 		return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
