@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// burstDuration is the size of the token bucket, as time on the link. It makes up for late timers.
-	burstDuration = 10 * time.Millisecond
+	// burstDuration is the size of the token bucket, as time on the link. It makes up for late timers, and must fit a short buffer.
+	burstDuration = 6 * time.Millisecond
 	// A quantum takes quantumDuration on the link, within these sizes.
 	quantumDuration = 2 * time.Millisecond
 	minQuantumBytes = 16 << 10
@@ -131,7 +131,7 @@ func (p *Pacer) GetSendTime(now, dueAt time.Time) time.Time {
 	// The waiters keep the debt at burstDuration, so a higher allowance passes them and a lower one yields to them.
 	allowedDebt := burstDuration
 	if len(p.waiters) > 0 && dueAt.Before(p.waiters[0].dueAt) {
-		allowedDebt *= 2
+		allowedDebt += burstDuration / 2
 	} else if len(p.waiters) > 0 {
 		allowedDebt /= 2
 	}
