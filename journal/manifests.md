@@ -63,7 +63,8 @@ Six model seeds reported a rejection at a node that had missed the activation or
 | The command waits until the ledger time has advanced by 12 s, the greatest age of a current checkpoint | Right, but slow. It remains only for a node of 0.3.0, which has no barriers. |
 | The node waits for a checkpoint later than the request, and then finalizes a note if it can | Chosen. Token creation already uses that wait. |
 
-Without a note, the barrier relies on the [node's clock](node-clock.md): one that is behind can miss a retry that is younger than its error. The response is now a checkpoint.
+Without a note, the barrier relies on the [node's clock](node-clock.md): one that was behind could miss a retry younger than its error. The wait therefore
+adds the clock's tolerance of a second, beyond which a node steps to the signers' time. The response is now a checkpoint.
 A result of version 3 has no `retry_id`, so such a plan reads its whole history again. The new scenarios also showed that a run did not wait for the decision on a
 reserved retry that it had found after the barrier.
 

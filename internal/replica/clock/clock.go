@@ -19,8 +19,8 @@ import (
 const (
 	// UpdateInterval is how often the driver calls Synchronize.
 	UpdateInterval = 250 * time.Millisecond
-	// stepThreshold is the largest difference at which two clocks agree, and so the largest slewed correction.
-	stepThreshold = time.Second
+	// Tolerance is the largest difference at which two clocks agree, and so the largest slewed correction.
+	Tolerance = time.Second
 	// maxInfluence bounds how far one source pulls: the wall clock on the reported time, and a
 	// minority of the signers on the node's time.
 	maxInfluence = 250 * time.Millisecond
@@ -206,7 +206,7 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 		}
 	default:
 		c.pendingStep, c.isCorroborated = step, false
-		c.isWallClockRefuted = step < 0 && observed.wallOffset-step > stepThreshold
+		c.isWallClockRefuted = step < 0 && observed.wallOffset-step > Tolerance
 		if c.trust == wallClockConfirmed || !isSlewable(step-observed.wallOffset) {
 			c.trust = wallClockOverridden
 		}
@@ -229,5 +229,5 @@ func (c *Clock) getCorrectionLocked(referenceTime time.Time) time.Duration {
 // isBeforeLedger reports whether the checkpoint of certifiedSlot proves instant wrong. Genesis proves
 // nothing, since nodes may start before its time.
 func isBeforeLedger(network *protocol.Network, certifiedSlot protocol.Slot, instant time.Time) bool {
-	return certifiedSlot > 0 && network.GetSlotTime(certifiedSlot).Sub(instant) > stepThreshold
+	return certifiedSlot > 0 && network.GetSlotTime(certifiedSlot).Sub(instant) > Tolerance
 }

@@ -41,8 +41,8 @@ func newObservation(epoch *protocol.Epoch, self protocol.MemberIndex, samples []
 
 // discountError limits offset to a slewable one, unless it needs a step even with an error of maxError.
 func discountError(offset, maxError time.Duration) time.Duration {
-	if offset.Abs()-maxError <= stepThreshold {
-		return limitMagnitude(offset, stepThreshold)
+	if offset.Abs()-maxError <= Tolerance {
+		return limitMagnitude(offset, Tolerance)
 	}
 	return offset
 }
@@ -136,9 +136,9 @@ func (o *observation) isWallClockConfirmed() bool {
 // isTimeCorroborated reports whether an honest signer's time is not behind the node's by more than a slew.
 func (o *observation) isTimeCorroborated() bool {
 	index := len(o.signerOffsets) - o.getHonestThreshold()
-	return index >= 0 && o.signerOffsets[index] >= -stepThreshold
+	return index >= 0 && o.signerOffsets[index] >= -Tolerance
 }
 
-func isSlewable(offset time.Duration) bool { return offset.Abs() <= stepThreshold }
+func isSlewable(offset time.Duration) bool { return offset.Abs() <= Tolerance }
 
 func limitMagnitude(value, limit time.Duration) time.Duration { return max(-limit, min(value, limit)) }

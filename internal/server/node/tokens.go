@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
@@ -143,7 +144,8 @@ func (n *node) listFormerTokenPeerKeys(since time.Time) (keys []protocol.PublicK
 // WaitForNewCheckpoint implements api.NodeView.
 func (n *node) WaitForNewCheckpoint(ctx context.Context) error {
 	head := n.state.GetHead()
-	for startSlot := max(head.Checkpoint.Slot, n.network.GetSlotAt(n.clock.GetTime())); head.Checkpoint.Slot <= startSlot; head = n.state.GetHead() {
+	latestSignerTime := n.clock.GetTime().Add(clock.Tolerance)
+	for startSlot := max(head.Checkpoint.Slot, n.network.GetSlotAt(latestSignerTime)); head.Checkpoint.Slot <= startSlot; head = n.state.GetHead() {
 		if err := n.state.WaitForCommit(ctx, head.Height); err != nil {
 			return err
 		}
