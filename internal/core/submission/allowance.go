@@ -99,8 +99,8 @@ func (r *Router) updateAllowance(now time.Time) {
 	wasOverloaded := now.Before(allowance.LimitedUntil)
 	finalizedCost, visibleBacklog := r.load.advanceFinality(r.final.Slot, r.config.Network.GetSlotAt(now.Add(-protocol.MaxFinalityLag)))
 	window.updateAverages(now, finalizedCost, !wasOverloaded && allowance.WindowUsage < maxBaselineUsage)
-	reportedDelay := r.getReportedDelay()
-	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, reportedDelay), window.admissionRate
+	reportedDelay := r.getCredibleDelay()
+	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, r.getReportedDelay()), window.admissionRate
 
 	visibleLoad, baseLatency, oneWayDelay := r.sampleBlocks()
 	allowance.DistanceDelay = computeDistanceDelay(oneWayDelay)

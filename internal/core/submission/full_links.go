@@ -18,6 +18,8 @@ const (
 	// Above tightLoadShare of that, the duplicates from needless resends could fill the links.
 	tightLoadShare     = 0.25
 	tightTimeoutFactor = 2
+	// Above fullLoadShare, the load explains why other producers report full links.
+	fullLoadShare = 0.5
 	// A saturated network carries less than the minimum capacity, which is then divided by saturatedCapacityDivisor.
 	saturatedCapacityDivisor = 20
 	// fullLinkLatency is what full links add to the base latency even without a backlog.
@@ -52,7 +54,26 @@ type linkState struct {
 	reportedAt time.Time
 }
 
-// updateLinkState takes the result of getReportedDelay. A saturation lasts as long as the overload that it started.
+// getCredibleDelay is getReportedDelay, but a report of full links needs most producers, or evidence of this node's own.
+// A Byzantine third and one honest producer with a full link could otherwise cause refusals.
+func (r *Router) getCredibleDelay() time.Duration {
+	delay := r.getReportedDelay()
+	if delay.Milliseconds() < SaturatedQueueDelayMs || r.links.hasDelay || r.getLinkLoadShare() > fullLoadShare {
+		return delay
+	}
+	return selectQueueDelay(r.load.listProducerBlocks(), len(r.epoch.Producers)/2)
+}
+
+// getLinkLoadShare returns the mean block's share of GetLinkBlockBytes, or zero if the link's rate is unknown.
+func (r *Router) getLinkLoadShare() float64 {
+	linkBlockBytes := GetLinkBlockBytes(r.config.Network, r.epoch, r.links.uplink)
+	if linkBlockBytes == 0 {
+		return 0
+	}
+	return float64(r.getGrownLimits().scaleLimits(r.load.meanShare, wholeShare).SizeBytes) / linkBlockBytes
+}
+
+// updateLinkState takes the result of getCredibleDelay. A saturation lasts as long as the overload that it started.
 func (r *Router) updateLinkState(now time.Time, reportedDelay time.Duration) {
 	links := &r.links
 	if reportedDelay.Milliseconds() >= SaturatedQueueDelayMs {
@@ -62,9 +83,7 @@ func (r *Router) updateLinkState(now time.Time, reportedDelay time.Duration) {
 		links.saturatedAt, links.tightAt = now, now
 	}
 	links.uplink = protocol.GetUplink(r.config.Peers)
-	linkBlockBytes := GetLinkBlockBytes(r.config.Network, r.epoch, links.uplink)
-	meanBlockBytes := r.getGrownLimits().scaleLimits(r.load.meanShare, wholeShare).SizeBytes
-	if links.hasDelay || (linkBlockBytes > 0 && float64(meanBlockBytes) > tightLoadShare*linkBlockBytes) {
+	if links.hasDelay || r.getLinkLoadShare() > tightLoadShare {
 		links.tightAt = now
 	}
 	if links.hasDelay || links.isSaturated {

@@ -9,17 +9,21 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-func TestOnlyAnHonestProducerCanReportSaturation(t *testing.T) {
-	for reporterCount, expected := range map[protocol.MemberIndex]bool{16: false, 17: true} {
+func TestSaturationNeedsMostProducersOrAThirdAndOwnEvidence(t *testing.T) {
+	for _, test := range []struct {
+		reporterCount          protocol.MemberIndex
+		hasLinkDelay, expected bool
+	}{{16, true, false}, {17, true, true}, {17, false, false}, {25, false, false}, {26, false, true}} {
 		h := newHarness()
-		for producer := range reporterCount {
+		h.router.SetConditions(Conditions{HasLinkDelay: test.hasLinkDelay})
+		for producer := range test.reporterCount {
 			for slot := range protocol.Slot(3) {
 				header := protocol.Header{Producer: producer, Slot: 7 + slot, QueueDelayMs: SaturatedQueueDelayMs}
 				h.router.HandleBlock(h.now, &protocol.Block{Header: &header})
 			}
 		}
 		h.router.Advance(h.now)
-		require.Equal(t, expected, h.router.links.isSaturated, "%d of 50 producers report it", reporterCount)
+		require.Equal(t, test.expected, h.router.links.isSaturated, "%+v with 50 producers", test)
 	}
 }
 

@@ -137,12 +137,16 @@ func (r *Router) sampleBlocks() (load float64, baseLatency, oneWayDelay time.Dur
 // getReportedDelay returns a queue delay that at least one honest producer has recently reported.
 func (r *Router) getReportedDelay() time.Duration {
 	blocks, faultyCount := r.load.listProducerBlocks(), countFaultyProducers(r.epoch)
-	if len(blocks) <= faultyCount {
+	return selectQueueDelay(blocks[:min(len(blocks), 2*faultyCount+1)], faultyCount)
+}
+
+// selectQueueDelay returns the highest queue delay in blocks after the ignoredCount highest, or zero. It sorts blocks.
+func selectQueueDelay(blocks []*blockLoad, ignoredCount int) time.Duration {
+	if len(blocks) <= ignoredCount {
 		return 0
 	}
-	blocks = blocks[:min(len(blocks), 2*faultyCount+1)]
 	slices.SortFunc(blocks, func(a, b *blockLoad) int { return int(b.queueDelay - a.queueDelay) })
-	return blocks[faultyCount].queueDelay
+	return blocks[ignoredCount].queueDelay
 }
 
 // getTrimmedLoad returns the cost per second in the producers' latest blocks without the largest third. It is at most
