@@ -35,6 +35,9 @@ type producerState struct {
 	avoidedUntil                    time.Time
 	// The producer has reported a low quota until lowQuotaUntil, and gets only exempt batches until refusedUntil.
 	lowQuotaUntil, refusedUntil time.Time
+	// quotaBytes is what the member had left at the producer at quotaNoticeAt.
+	quotaBytes    float64
+	quotaNoticeAt time.Time
 }
 
 // producerHistory is what a router has learned about the producers and about its own timing.

@@ -25,6 +25,8 @@ const (
 	maxQuotaDelay       = time.Hour
 	// refusalDelay is how long a router sends nothing to a producer that has refused it.
 	refusalDelay = 5 * time.Second
+	// quotaNoticeLifetime bounds the time for which a router extrapolates a quota from one notice.
+	quotaNoticeLifetime = 3 * time.Minute
 )
 
 // QuotaMessage is a producer's response to a BatchMessage whose sender has little quota left.
@@ -88,14 +90,20 @@ type bufferedInclusion struct {
 	sequence       protocol.Sequence
 }
 
-// refillBucket returns the current bucket of the member that runs node, and its rate.
-func (q *byteQuotas) refillBucket(now time.Time, node protocol.MemberIndex) (_ *quotaBucket, bytesPerSecond float64) {
-	epoch := q.network.GetCurrentEpoch()
-	member, weight := epoch.GetOwner(node), protocol.DefaultQuotaWeight
+// getQuotaBytesPerSecond returns the rate at which one producer refills the bucket of member.
+func getQuotaBytesPerSecond(epoch *protocol.Epoch, member protocol.MemberIndex) float64 {
+	weight := protocol.DefaultQuotaWeight
 	if int(member) < len(epoch.Members) { // The transport may already know the next epoch.
 		weight = epoch.Members[member].GetQuotaWeight()
 	}
-	bytesPerSecond = float64(weight) * quotaBytesPerSecond / float64(len(epoch.Producers))
+	return float64(weight) * quotaBytesPerSecond / float64(len(epoch.Producers))
+}
+
+// refillBucket returns the current bucket of the member that runs node, and its rate.
+func (q *byteQuotas) refillBucket(now time.Time, node protocol.MemberIndex) (_ *quotaBucket, bytesPerSecond float64) {
+	epoch := q.network.GetCurrentEpoch()
+	member := epoch.GetOwner(node)
+	bytesPerSecond = getQuotaBytesPerSecond(epoch, member)
 	if q.buckets[member] == nil {
 		q.buckets[member] = &quotaBucket{updatedAt: now}
 	}
@@ -255,6 +263,7 @@ func (r *Router) HandleQuotaNotice(now time.Time, notice QuotaNotice) {
 	}
 	state := r.history.getState(notice.Producer)
 	state.lowQuotaUntil = now.Add(notice.Delay)
+	state.quotaBytes, state.quotaNoticeAt = quotaReserveBytes-notice.Delay.Seconds()*r.getQuotaBytesPerSecond(), now
 	r.allowance.OverQuotaUntil = r.getQuotaEndTime()
 	if !notice.IsRefused {
 		return
@@ -268,6 +277,19 @@ func (r *Router) HandleQuotaNotice(now time.Time, notice QuotaNotice) {
 			awaited.attempts = slices.DeleteFunc(awaited.attempts, func(pending attempt) bool { return pending.target == target{notice.Slot, notice.Producer} })
 		}
 	}
+}
+
+func (r *Router) getQuotaBytesPerSecond() float64 {
+	return getQuotaBytesPerSecond(r.epoch, r.epoch.GetOwner(r.config.Self))
+}
+
+// expectsRefusal reports whether producer has just refused a message, or its bucket cannot yet cover sizeBytes or one batch
+// of the maximum size.
+func (r *Router) expectsRefusal(now time.Time, producer protocol.MemberIndex, sizeBytes int) bool {
+	state := r.history.getState(producer)
+	noticeAge := now.Sub(state.quotaNoticeAt)
+	return now.Before(state.refusedUntil) ||
+		(noticeAge < quotaNoticeLifetime && state.quotaBytes+noticeAge.Seconds()*r.getQuotaBytesPerSecond() < float64(min(sizeBytes, protocol.MaxBatchSizeBytes)))
 }
 
 // getQuotaEndTime returns until when most producers have reported that the member's quota is low.

@@ -86,6 +86,23 @@ func TestRouterAvoidsProducersThatRefuseIt(t *testing.T) {
 	}
 }
 
+func TestRouterOverItsQuotaSendsLittleMoreThanProducersAdmit(t *testing.T) {
+	const duration = time.Minute
+	genesis := protocoltest.NewFixture(60, 50, 50).Genesis
+	genesis.Configuration.Members[routingMember].QuotaWeight = 1
+	h := newHarnessFrom(genesis)
+	for _, queue := range h.queues {
+		queue.quotas.chargeBytes(h.now, routingMember, quotaBurstBytes)
+	}
+	h.submitTransfers(15_000, 2000)
+	h.runFor(10 * time.Second) // Each producer refuses once.
+	sentBytes := h.router.GetStatistics().SentBytes
+	h.runFor(duration)
+	require.Less(t, float64(h.router.GetStatistics().SentBytes-sentBytes)/duration.Seconds(), 2.0*quotaBytesPerSecond)
+	h.runFor(3 * duration) // The refill covers the 31 MB after 150 s, and the last batch of the maximum size 128 s later.
+	require.Less(t, requireDrained(t, h).SentBytes-sentBytes, uint64(3*31_000_000))
+}
+
 func TestFalseRefusalsDelayNoMoreThanOmissions(t *testing.T) {
 	measureLatency := func(fault producerFault) time.Duration {
 		h := newHarness()
