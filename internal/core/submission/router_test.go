@@ -66,7 +66,7 @@ func TestLargeFileIsSpreadAndDoesNotDelayLaterTransfers(t *testing.T) {
 	for memoSizeBytes, maxLatency := range map[int]time.Duration{450: 1500 * time.Millisecond, 2000: 3 * time.Second} {
 		// The blocks of the harness do not grow, so their base limits are those that a file reaches by growth.
 		genesis := protocoltest.NewFixture(60, 50, 50).Genesis
-		genesis.Configuration.Parameters.MaxBlockBytes *= protocol.BlockLimitFactor
+		genesis.Configuration.Parameters.MaxBlockBytes *= genesis.Configuration.GetBaseSizeDivisor()
 		genesis.Configuration.Parameters.MaxBlockOperations *= protocol.BlockLimitFactor
 		h := newHarnessFrom(genesis)
 		h.submitTransfers(20_000, memoSizeBytes)
