@@ -58,7 +58,7 @@ var mutations = []mutation{
 	{"no cutoff in the outbox", ruleFences, "replica/outbox/cutoff.go", "«m.final.IsCutOff(pending.operation, knownTimeMs)»", false},
 	{"outdated update", ruleFences, "core/governance/session.go", "«s.referenceTimeMs < s.state.GetMemberTimes(member).ChangedAtMs»", false},
 	{"ID dated ahead", ruleDatedIDs, "core/ledger/expiry.go", "«IsDatedAhead(operation.ID, maxExpiryMs)»", false},
-	{"ID dated before a gap", ruleDatedIDs, "replica/outbox/dated_ids.go", "«ledger.IsDatedAhead(entries.Key.ID, m.getMinIDTimeMs(entries)-1)»", true},
+	{"ID dated before a gap", ruleDatedIDs, "replica/outbox/dated_ids.go", "«ledger.IsDatedAhead(entries.Key.ID, c.getMinIDTimeMs(entries)-1)»", true},
 	{"no buffering", ruleSequences, "core/ledger/sequences.go", "«sequence.Index > nextIndex»", false},
 	{"rows without a sequence", ruleSequences, "replica/outbox/row_order.go", "«len(rows) == len(request.rows)»", true},
 	{"rows without a sequence", ruleSequences, "replica/outbox/row_order.go", "case «first.sequence != nil»", true},

@@ -54,41 +54,41 @@ func (b *leakyBucket) drainCost(now time.Time, allowance submission.Allowance) {
 	b.secondsPerCost, b.drainedAt = 1/allowance.CostPerSecond, now
 }
 
-func (m *Machine) checkCapacity(count, sizeBytes int) error {
-	maxCount := cmp.Or(m.config.MaxOperationCount, maxBacklogCount)
-	if len(m.records)+count > maxCount || m.backlog.sizeBytes+m.blocked.sizeBytes+sizeBytes > maxBacklogSizeBytes {
+func (l *loadLimiter) checkCapacity(count, sizeBytes int) error {
+	maxCount := cmp.Or(l.config.MaxOperationCount, maxBacklogCount)
+	if len(l.table.records)+count > maxCount || l.table.backlog.sizeBytes+l.table.blocked.sizeBytes+sizeBytes > maxBacklogSizeBytes {
 		return fmt.Errorf("%w: its outbox is at the limit of %d operations or %d bytes", ErrOverloaded, maxCount, maxBacklogSizeBytes)
 	}
 	return nil
 }
 
-func (m *Machine) chargeAdmission(operationCount, sizeBytes int) {
-	m.admitted.leadSeconds += m.admitted.secondsPerCost * float64(submission.GetCost(operationCount, sizeBytes))
-	m.peak.ChargeOperations(operationCount, sizeBytes)
+func (l *loadLimiter) chargeAdmission(operationCount, sizeBytes int) {
+	l.admitted.leadSeconds += l.admitted.secondsPerCost * float64(submission.GetCost(operationCount, sizeBytes))
+	l.peak.ChargeOperations(operationCount, sizeBytes)
 }
 
-// CheckFairShare returns an ErrOverloaded while the member exceeds its share of saturated nodes, or its peak rate.
-func (m *Machine) CheckFairShare() error {
-	now, allowance := m.config.GetTime(), m.router.getStatus().allowance
-	m.admitted.drainCost(now, allowance)
-	if m.admitted.leadSeconds > maxAdmissionLead.Seconds() {
+// checkFairShare returns an ErrOverloaded while the member exceeds its share of saturated nodes, or its peak rate.
+func (l *loadLimiter) checkFairShare() error {
+	now, allowance := l.config.GetTime(), l.router.getStatus().allowance
+	l.admitted.drainCost(now, allowance)
+	if l.admitted.leadSeconds > maxAdmissionLead.Seconds() {
 		return fmt.Errorf("%w: the nodes are saturated, and this member exceeds its fair share", ErrOverloaded)
 	}
-	return m.checkPeakRate(now)
+	return l.checkPeakRate(now)
 }
 
 // checkLoad returns the reason, if any, to refuse the new attempts of a request. The latency of earlier
 // operations is none, because a refusal would not shorten it.
-func (m *Machine) checkLoad() error {
-	now, allowance := m.config.GetTime(), m.router.getStatus().allowance
-	shareErr := m.CheckFairShare()
+func (l *loadLimiter) checkLoad() error {
+	now, allowance := l.config.GetTime(), l.router.getStatus().allowance
+	shareErr := l.checkFairShare()
 	switch {
 	case now.Before(allowance.OverQuotaUntil):
 		return fmt.Errorf("%w: its member has used up its byte quota for the next %s; see the member's quota_weight", ErrOverloaded, allowance.OverQuotaUntil.Sub(now).Round(time.Second))
 	case shareErr != nil:
 		return shareErr
-	case !m.config.IgnoresStalls && m.backlog.count >= maxLaggingCount && m.config.Network.IsFinalityBehind(now, m.final.Checkpoint.Slot):
-		return fmt.Errorf("%w: %d operations are waiting, and its last checkpoint is older than %s", ErrOverloaded, m.backlog.count, protocol.MaxFinalityLag)
+	case !l.config.IgnoresStalls && l.table.backlog.count >= maxLaggingCount && l.config.Network.IsFinalityBehind(now, l.final.Checkpoint.Slot):
+		return fmt.Errorf("%w: %d operations are waiting, and its last checkpoint is older than %s", ErrOverloaded, l.table.backlog.count, protocol.MaxFinalityLag)
 	}
 	return nil
 }

@@ -65,10 +65,9 @@ func (n networkModel) runModel(t *testing.T) *modelRun {
 			Network: network, Self: member, PaymentSigner: protocoltest.GetSigner(member, "payment"), Peers: n, GetTime: r.getTime,
 			MinCapacity: 10_000_000 / modelScale,
 		}
-		r.machines = append(r.machines, &Machine{
-			config: Config{Settings: settings}, router: newRouter(settings, network.GetGenesisCheckpoint()),
-			final: &ledger.Summary{Configuration: network.GetCurrentEpoch().Configuration}, backlog: backlog{count: maxLaggingCount},
-		})
+		m := newMachine(Config{Settings: settings}, &ledger.Summary{Configuration: network.GetCurrentEpoch().Configuration}, newRouter(settings, network.GetGenesisCheckpoint()))
+		m.table.backlog.count = maxLaggingCount
+		r.machines = append(r.machines, m)
 	}
 	var dueCounts [modelSenderCount]float64
 	for ; r.elapsed < modelDuration; r.elapsed += modelStep {
@@ -121,12 +120,12 @@ func (r *modelRun) newTransfers(member protocol.MemberIndex, count int) []protoc
 
 func (r *modelRun) submitRequest(sender, count int) {
 	machine := r.machines[sender]
-	if err := machine.checkLoad(); err != nil {
+	if err := machine.limiter.checkLoad(); err != nil {
 		r.refusals = append(r.refusals, modelRefusal{sender, r.elapsed})
 		return
 	}
 	for _, transfer := range r.newTransfers(machine.config.Self, count) {
-		machine.chargeAdmission(1, transfer.GetMaxSizeBytes())
+		machine.limiter.chargeAdmission(1, transfer.GetMaxSizeBytes())
 		machine.router.AddOperation(&transfer)
 		r.submitTimes[transfer.ID] = r.elapsed
 	}

@@ -23,10 +23,10 @@ func buildCancellation(attempt *protocol.Operation, expiresAtMs int64) *protocol
 
 // getResolution returns the response for result, whose record is resolved. The requests that wait for a cancellation
 // can differ in content, so each is compared with the outcome.
-func (m *Machine) getResolution(result *Result) Result {
+func (c *idClassifier) getResolution(result *Result) Result {
 	resolution := result.record.resolution
 	if resolution.Err != nil || result.record.operation.Kind != protocol.KindCancellation {
 		return resolution
 	}
-	return m.matchState(result.getSubmitted(), resolution)
+	return c.matchState(result.getSubmitted(), resolution)
 }

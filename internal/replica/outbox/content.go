@@ -9,14 +9,14 @@ import (
 
 // compareContent returns an ErrConflict unless two operations with one key have the same content:
 // the client's fields other than the expiry, with the memo as plaintext.
-func (m *Machine) compareContent(submitted, stored *protocol.Operation) error {
+func (c *idClassifier) compareContent(submitted, stored *protocol.Operation) error {
 	if submitted.Hash == stored.Hash || !hasContent(submitted) || !hasContent(stored) {
 		return nil
 	}
 	field := findDifferentField(submitted, stored)
 	if field == "" && !submitted.HasEqualEnvelope(stored) {
-		submittedMemo, submittedErr := m.config.Keyring.Open(submitted)
-		storedMemo, storedErr := m.config.Keyring.Open(stored)
+		submittedMemo, submittedErr := c.config.Keyring.Open(submitted)
+		storedMemo, storedErr := c.config.Keyring.Open(stored)
 		if (submittedErr != nil || storedErr != nil) && len(submitted.Memo) > 0 && len(stored.Memo) > 0 {
 			return fmt.Errorf("id %s: %w", submitted.ID, ErrUnreadableMemo)
 		}
@@ -70,8 +70,8 @@ func GetPayloadContent(operation *protocol.Operation) []byte {
 }
 
 // matchState returns stored as the response to submitted, or a conflict.
-func (m *Machine) matchState(submitted *protocol.Operation, stored Result) Result {
-	if err := m.compareContent(submitted, stored.Operation); err != nil {
+func (c *idClassifier) matchState(submitted *protocol.Operation, stored Result) Result {
+	if err := c.compareContent(submitted, stored.Operation); err != nil {
 		return Result{Err: err}
 	}
 	if !stored.Status.IsTerminal() {

@@ -12,8 +12,8 @@ import (
 // machine replaces each such attempt by its cancellation, and the router discards its copies. See journal/fences.md.
 
 // getCutoffMs returns the ledger time of the last cutoff of the node's member, or 0.
-func (m *Machine) getCutoffMs() int64 {
-	return m.final.Governance.GetMemberTimes(m.config.Self).CutoffAtMs
+func (v *ledgerView) getCutoffMs() int64 {
+	return v.final.Governance.GetMemberTimes(v.config.Self).CutoffAtMs
 }
 
 // isCutOff reports whether pending is an attempt of the node's member that precedes the last cutoff.
@@ -33,7 +33,7 @@ func (m *Machine) cancelCutOffRecords() {
 		return
 	}
 	var cutOff []*record
-	for _, pending := range m.records {
+	for _, pending := range m.table.records {
 		if m.isCutOff(pending) && !m.isPassed(pending.operation) {
 			cutOff = append(cutOff, pending)
 		}
@@ -42,7 +42,7 @@ func (m *Machine) cancelCutOffRecords() {
 	slices.SortFunc(cutOff, func(a, b *record) int { return bytes.Compare(a.operation.ID[:], b.operation.ID[:]) })
 	for _, pending := range cutOff {
 		cancellation := buildCancellation(pending.operation, pending.operation.ExpiresAtMs)
-		m.addRecord(&record{operation: cancellation, group: pending.group})
+		m.table.addRecord(&record{operation: cancellation, group: pending.group})
 		m.effects.Items = append(m.effects.Items, Item{operation: cancellation})
 	}
 }
@@ -55,7 +55,7 @@ func (m *Machine) removeCutOffItems(items []Item) []Item {
 		return items
 	}
 	isEnded := func(operation *protocol.Operation) bool {
-		pending := m.records[operation.GetKey()]
+		pending := m.table.records[operation.GetKey()]
 		return operation.Kind.IsRevocable() && (pending == nil || pending.operation.Kind == protocol.KindCancellation || m.isCutOff(pending))
 	}
 	remaining := items[:0]

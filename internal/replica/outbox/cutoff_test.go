@@ -22,14 +22,14 @@ func commitCutoff(t *testing.T) (*protocol.Network, *ledger.Diff) {
 
 func TestWriteThatCompletesAfterACutoffReleasesNoEarlierAttempt(t *testing.T) {
 	network, diff := commitCutoff(t)
-	m := &Machine{config: Config{Settings: Settings{Network: network}}, final: diff.Summary}
+	m := newMachine(Config{Settings: Settings{Network: network}}, diff.Summary, nil)
 	earlier, later := protocoltest.NewTransfer(1, 0, 1, 5, 9), protocoltest.NewTransfer(2, 0, 1, 5, 9)
 	cancellation := buildCancellation(&earlier, earlier.ExpiresAtMs)
-	m.records = map[protocol.OperationKey]*record{
+	m.table.records = map[protocol.OperationKey]*record{
 		earlier.GetKey(): {operation: cancellation},
 		later.GetKey():   {operation: &later, knownCutoffMs: m.getCutoffMs()},
 	}
-	m.openGroup = newWriteGroup(0)
+	m.writes.openGroup = newWriteGroup(0)
 	m.effects.Items = []Item{{operation: &earlier}, {rows: []protocol.Operation{earlier, later}}, {operation: cancellation}}
 	effects, err := m.Advance()
 	require.NoError(t, err)

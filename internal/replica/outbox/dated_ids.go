@@ -10,26 +10,26 @@ import (
 
 // isDatedAfterGap reports whether execution would have refused the ID of entries throughout the history that the node lacks.
 // See journal/dated-ids.md.
-func (m *Machine) isDatedAfterGap(entries *idEntries) bool {
-	return m.final.Configuration.IsVersion4() && entries.FirstKnownPosition > 0 && ledger.IsDatedAhead(entries.Key.ID, m.getMinIDTimeMs(entries)-1)
+func (c *idClassifier) isDatedAfterGap(entries *idEntries) bool {
+	return c.final.Configuration.IsVersion4() && entries.FirstKnownPosition > 0 && ledger.IsDatedAhead(entries.Key.ID, c.getMinIDTimeMs(entries)-1)
 }
 
-func (m *Machine) getMinIDTimeMs(entries *idEntries) int64 {
-	return m.config.Network.GetSlotTimeMs(entries.FirstKnownSlot) + m.config.Network.Timing.MaxLifetimeMs
+func (c *idClassifier) getMinIDTimeMs(entries *idEntries) int64 {
+	return c.config.Network.GetSlotTimeMs(entries.FirstKnownSlot) + c.config.Network.Timing.MaxLifetimeMs
 }
 
 // checkForeignID returns the reason to refuse a new operation of another member whose ID may be in history that the node lacks.
-func (m *Machine) checkForeignID(operation *protocol.Operation, entries *idEntries) error {
+func (c *idClassifier) checkForeignID(operation *protocol.Operation, entries *idEntries) error {
 	_, isDated := protocol.GetIDTimeMs(operation.ID)
 	switch {
-	case operation.Member == m.config.Self || entries.FirstKnownPosition == 0 || m.isDatedAfterGap(entries):
+	case operation.Member == c.config.Self || entries.FirstKnownPosition == 0 || c.isDatedAfterGap(entries):
 		return nil
-	case !needsMarker(operation.Kind) || !m.canExecuteTwice(operation, entries):
+	case !needsMarker(operation.Kind) || !c.canExecuteTwice(operation, entries):
 		return nil
-	case isDated && !m.final.Configuration.IsVersion4():
+	case isDated && !c.final.Configuration.IsVersion4():
 		return fmt.Errorf("%w: this node lacks the member's older IDs, and relies on an ID's time only from protocol version 4 on", ErrUndetermined)
 	}
-	return &UnverifiableIDError{MinTime: time.UnixMilli(m.getMinIDTimeMs(entries)).UTC(), Missing: entries.Missing}
+	return &UnverifiableIDError{MinTime: time.UnixMilli(c.getMinIDTimeMs(entries)).UTC(), Missing: entries.Missing}
 }
 
 // UnverifiableIDError refuses an ID that may have been used in history which the node lacks.
@@ -45,19 +45,19 @@ func (e *UnverifiableIDError) Error() string {
 
 func (e *UnverifiableIDError) Unwrap() error { return e.Missing }
 
-func (m *Machine) hasPrematureID(operation *protocol.Operation, maxExpiryMs int64) bool {
-	return m.final.Configuration.IsVersion4() && ledger.HasPrematureID(operation, maxExpiryMs, m.final.GetMaxVersion3ExpiryMs(m.config.Network))
+func (v *ledgerView) hasPrematureID(operation *protocol.Operation, maxExpiryMs int64) bool {
+	return v.final.Configuration.IsVersion4() && ledger.HasPrematureID(operation, maxExpiryMs, v.final.GetMaxVersion3ExpiryMs(v.config.Network))
 }
 
 // checkIDTime refuses an ID that is dated after maxExpiryMs, the latest expiry of its batch, unless that batch cites a block of
 // protocol version 3. The error is not permanent while an attempt that another node admitted in that version can pay.
-func (m *Machine) checkIDTime(head *ledger.Summary, id protocol.OperationID, maxExpiryMs int64) error {
+func (c *idClassifier) checkIDTime(head *ledger.Summary, id protocol.OperationID, maxExpiryMs int64) error {
 	if !head.Configuration.IsVersion4() || !ledger.IsDatedAhead(id, maxExpiryMs) {
 		return nil
 	}
-	if maxVersion3ExpiryMs := head.GetMaxVersion3ExpiryMs(m.config.Network); maxExpiryMs <= maxVersion3ExpiryMs {
+	if maxVersion3ExpiryMs := head.GetMaxVersion3ExpiryMs(c.config.Network); maxExpiryMs <= maxVersion3ExpiryMs {
 		return nil
-	} else if m.getFinalTimeMs() <= maxVersion3ExpiryMs {
+	} else if c.getFinalTimeMs() <= maxVersion3ExpiryMs {
 		return fmt.Errorf("%w: id %s is a UUID of version 7 with a time after %s; only an attempt from before protocol version 4 can pay it, until %s",
 			ErrUndetermined, id, formatTime(maxExpiryMs), formatTime(maxVersion3ExpiryMs))
 	}
@@ -67,9 +67,9 @@ func (m *Machine) checkIDTime(head *ledger.Summary, id protocol.OperationID, max
 
 // checkOwnIDTime is checkIDTime for an operation that the node signs. Like checkAttemptExpiry, it gives a permanent error
 // only if no node with a later checkpoint can have accepted id.
-func (m *Machine) checkOwnIDTime(id protocol.OperationID, times ledgerTimes) error {
-	err := m.checkIDTime(m.final, id, times.maxExpiryMs)
-	if err != nil && !ledger.IsDatedAhead(id, m.config.GetTime().UnixMilli()+m.config.Network.Timing.MaxLifetimeMs) {
+func (c *idClassifier) checkOwnIDTime(id protocol.OperationID, times ledgerTimes) error {
+	err := c.checkIDTime(c.final, id, times.maxExpiryMs)
+	if err != nil && !ledger.IsDatedAhead(id, c.config.GetTime().UnixMilli()+c.config.Network.Timing.MaxLifetimeMs) {
 		return fmt.Errorf("%w: the time of id %s is beyond the maximum lifetime of this node's last checkpoint", ErrUndetermined, id)
 	}
 	return err

@@ -4,7 +4,7 @@ import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // addsLoad reports whether operation is subject to checkLoad. The decision of an open reservation is not: every
 // reservation ends in one entry, so refusing the decision only replaces it with a timeout. See journal/acceptance-cost.md.
-func (m *Machine) addsLoad(operation protocol.Operation) bool {
+func (v *ledgerView) addsLoad(operation protocol.Operation) bool {
 	if !operation.Kind.IsDecision() {
 		return !operation.Kind.RevokesToken()
 	}
@@ -12,15 +12,15 @@ func (m *Machine) addsLoad(operation protocol.Operation) bool {
 	if err != nil {
 		return true
 	}
-	reservation, isOpen := m.config.Store.GetHead().Records.FindReservation(link.GetKey())
+	reservation, isOpen := v.config.Store.GetHead().Records.FindReservation(link.GetKey())
 	return !isOpen || reservation.Original != link.Original
 }
 
 // addsBatchLoad is addsLoad for a batch, which is sent whole. A late decision must not hold back that of an open reservation.
-func (m *Machine) addsBatchLoad(batch *protocol.Batch) bool {
+func (l *loadLimiter) addsBatchLoad(batch *protocol.Batch) bool {
 	hasExemptOperation := false
 	for _, operation := range batch.Operations {
-		if !m.addsLoad(operation) {
+		if !l.addsLoad(operation) {
 			hasExemptOperation = true
 		} else if !operation.Kind.IsDecision() {
 			return true

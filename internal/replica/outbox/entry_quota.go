@@ -12,22 +12,22 @@ const minEntryAllowance = 300_000
 
 // checkEntryQuota returns an ErrOverloaded if the entry bucket of the operation's member is nearly empty.
 // Decisions and governance actions do not depend on the bucket, and a token revocation may use its remainder.
-func (m *Machine) checkEntryQuota(operation *protocol.Operation) error {
+func (l *loadLimiter) checkEntryQuota(operation *protocol.Operation) error {
 	if operation.Kind.IsDecision() || operation.Kind == protocol.KindGovernance || operation.Kind.RevokesToken() {
 		return nil
 	}
 	// minEntryAllowance covers one entry for each pending operation.
-	pendingCost := int64(m.returnCounts[operation.Member]) * (ledger.GetEntryCost(protocol.KindReturn) - 1)
-	if allowance := m.final.GetEntryAllowance(operation.Member, m.getFinalTimeMs()) - pendingCost; allowance < minEntryAllowance {
+	pendingCost := int64(l.table.returnCounts[operation.Member]) * (ledger.GetEntryCost(protocol.KindReturn) - 1)
+	if allowance := l.final.GetEntryAllowance(operation.Member, l.getFinalTimeMs()) - pendingCost; allowance < minEntryAllowance {
 		return fmt.Errorf("%w: member %q has %d entries of its quota left, expected at least %d; a higher quota_weight refills it faster",
-			ErrOverloaded, m.final.Configuration.GetMemberName(operation.Member), allowance, minEntryAllowance)
+			ErrOverloaded, l.final.Configuration.GetMemberName(operation.Member), allowance, minEntryAllowance)
 	}
 	return nil
 }
 
-func (m *Machine) checkBatchQuota(batch *protocol.Batch) (err error) {
+func (l *loadLimiter) checkBatchQuota(batch *protocol.Batch) (err error) {
 	for index := 0; index < len(batch.Operations) && err == nil; index++ {
-		err = m.checkEntryQuota(&batch.Operations[index])
+		err = l.checkEntryQuota(&batch.Operations[index])
 	}
 	return err
 }

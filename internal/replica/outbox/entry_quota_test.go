@@ -18,14 +18,14 @@ func TestNearlyEmptyEntryBucketRefusesPaymentsUntilItRefills(t *testing.T) {
 		operation.Kind = protocol.KindReturn
 		batch.Operations = append(batch.Operations, operation)
 	}
-	m := &Machine{config: Config{Settings: Settings{Network: chain.Network}}, final: chain.CommitBlock(1, batch).Summary}
-	if err := m.checkEntryQuota(&transfer); !errors.Is(err, ErrOverloaded) {
+	m := newMachine(Config{Settings: Settings{Network: chain.Network}}, chain.CommitBlock(1, batch).Summary, nil)
+	if err := m.limiter.checkEntryQuota(&transfer); !errors.Is(err, ErrOverloaded) {
 		t.Errorf("error is %v, expected %v", err, ErrOverloaded)
 	}
 	exempt := []protocol.Operation{{Kind: protocol.KindAcceptance, Member: 1}, {Kind: protocol.KindGovernance, Member: 1}, {Kind: protocol.KindTransfer, Member: 2}}
-	exemptErr := m.checkBatchQuota(&protocol.Batch{Operations: exempt})
+	exemptErr := m.limiter.checkBatchQuota(&protocol.Batch{Operations: exempt})
 	m.final = chain.CommitBlock(chain.Network.Timing.CountSlots(11_000)).Summary
-	if err := errors.Join(exemptErr, m.checkEntryQuota(&transfer)); err != nil {
+	if err := errors.Join(exemptErr, m.limiter.checkEntryQuota(&transfer)); err != nil {
 		t.Error(err)
 	}
 }

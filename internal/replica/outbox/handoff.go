@@ -36,7 +36,7 @@ func (m *Machine) TakeHandoffBatches(isReplaced bool) (batches []*protocol.Batch
 	}
 	nowMs := m.config.GetTime().UnixMilli()
 	var due []*record
-	for _, pending := range m.records {
+	for _, pending := range m.table.records {
 		canSign := pending.batch != nil || m.config.PaymentSigner != nil
 		if needsMarker(pending.operation.Kind) && canSign && max(pending.operation.ExpiresAtMs, pending.nextHandoffMs) < nowMs {
 			due = append(due, pending)
@@ -88,8 +88,8 @@ func (m *Machine) IsForwarded(batch *protocol.Batch) bool {
 }
 
 // hasOwnPaymentKey reports whether batch has and needs the registered payment key of the node's member, which may be suspended.
-func (m *Machine) hasOwnPaymentKey(batch *protocol.Batch, head *ledger.Summary) bool {
-	return batch.Member == m.config.Self && ledger.HasAuthority(head.Configuration, batch.Member, batch.Key, protocol.KindCancellation) &&
+func (v *ledgerView) hasOwnPaymentKey(batch *protocol.Batch, head *ledger.Summary) bool {
+	return batch.Member == v.config.Self && ledger.HasAuthority(head.Configuration, batch.Member, batch.Key, protocol.KindCancellation) &&
 		batch.IsValidIn(head.Configuration) &&
 		!slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind == protocol.KindGovernance })
 }
@@ -98,7 +98,7 @@ func (m *Machine) hasOwnPaymentKey(batch *protocol.Batch, head *ledger.Summary) 
 func (m *Machine) adoptForwarded(forwarded []*protocol.Batch) {
 	for _, batch := range forwarded {
 		head := m.config.Store.GetHead()
-		results, indexes, _ := m.classifyBatch(batch, head)
+		results, indexes, _ := m.ids.classifyBatch(batch, head)
 		indexes = slices.DeleteFunc(indexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
 		if len(indexes) > 0 && m.checkBatch(batch, head, indexes, nil) == nil {
 			m.storeBatch(batch, indexes, results)

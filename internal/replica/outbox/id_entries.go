@@ -9,12 +9,12 @@ import (
 type idEntries struct{ ledger.IDResolution }
 
 // readEntries stops the machine with its error.
-func (m *Machine) readEntries(key protocol.OperationKey) (entries idEntries, err error) {
-	if m.err == nil {
-		entries.IDResolution, err = m.config.Store.ResolveID(key)
-		m.Stop(err)
+func (v *ledgerView) readEntries(key protocol.OperationKey) (entries idEntries, err error) {
+	if v.err == nil {
+		entries.IDResolution, err = v.config.Store.ResolveID(key)
+		v.Stop(err)
 	}
-	return entries, m.err
+	return entries, v.err
 }
 
 // KeyPrefetcher is a Store whose look-ups are faster if it learns of them in advance.
@@ -23,8 +23,8 @@ type KeyPrefetcher interface {
 }
 
 // prefetchEntries prepares readEntries for the first ledger.PrefetchWindowSize operations. It affects no result.
-func (m *Machine) prefetchEntries(operations []protocol.Operation) {
-	prefetcher, canPrefetch := m.config.Store.(KeyPrefetcher)
+func (v *ledgerView) prefetchEntries(operations []protocol.Operation) {
+	prefetcher, canPrefetch := v.config.Store.(KeyPrefetcher)
 	if !canPrefetch {
 		return
 	}
@@ -73,8 +73,8 @@ func (e *idEntries) hasEnded(attempt *protocol.Operation) bool {
 }
 
 // isEndedByMissingMarker reports whether attempt does not name a marker of which the node knows only the position.
-func (m *Machine) isEndedByMissingMarker(attempt *protocol.Operation, entries *idEntries) bool {
-	return m.final.Configuration.IsVersion2() && entries.MissingMarker > attempt.GetPredecessor()
+func (c *idClassifier) isEndedByMissingMarker(attempt *protocol.Operation, entries *idEntries) bool {
+	return c.final.Configuration.IsVersion2() && entries.MissingMarker > attempt.GetPredecessor()
 }
 
 // getNestedExpiry returns the expired attempt within a marker of its marker, which release 0.2.0 wrote, or the zero State.
@@ -99,8 +99,8 @@ func NewEventState(entry ledger.Entry) State {
 
 // findAttempt returns the latest attempt of key that is durably known, or is being written. Its Operation is nil if
 // there is none. It asks the store first, because the store is ahead of the records. Only checkKnown permits a report of it.
-func (m *Machine) findAttempt(key protocol.OperationKey) (Result, idEntries, error) {
-	entries, err := m.readEntries(key)
+func (c *idClassifier) findAttempt(key protocol.OperationKey) (Result, idEntries, error) {
+	entries, err := c.readEntries(key)
 	if err != nil {
 		return Result{}, entries, err
 	}
@@ -108,40 +108,40 @@ func (m *Machine) findAttempt(key protocol.OperationKey) (Result, idEntries, err
 	if entries.IsConsumed() {
 		return Result{State: state}, entries, nil
 	}
-	if record := m.records[key]; record != nil && !entries.hasEnded(record.operation) && !m.isEndedByMissingMarker(record.operation, &entries) {
+	if record := c.table.records[key]; record != nil && !entries.hasEnded(record.operation) && !c.isEndedByMissingMarker(record.operation, &entries) {
 		return Result{State: State{Operation: record.operation.GetAttempt()}, record: record}, entries, nil
 	}
 	if nested := entries.getNestedExpiry(); nested.Operation != nil && !entries.hasEnded(nested.Operation) && entries.GetDecidingEntry().Position <= entries.Collision.Position {
 		state = nested
 	}
-	expired, isFound, err := m.findExpiry(key)
+	expired, isFound, err := c.findExpiry(key)
 	lacksAttempt := state.Operation != nil && state.Operation.Kind == protocol.KindExpiryMarker
 	if isFound && (lacksAttempt || !entries.hasEnded(expired.Operation)) {
-		state = m.addMarker(expired, &entries)
+		state = c.addMarker(expired, &entries)
 	}
 	return Result{State: state}, entries, err
 }
 
 // findExpiry stops the machine with its error.
-func (m *Machine) findExpiry(key protocol.OperationKey) (State, bool, error) {
-	expired, isFound, err := m.config.Expiries.FindExpiry(key)
-	m.Stop(err)
+func (v *ledgerView) findExpiry(key protocol.OperationKey) (State, bool, error) {
+	expired, isFound, err := v.config.Expiries.FindExpiry(key)
+	v.Stop(err)
 	return expired, isFound && err == nil, err
 }
 
 // checkKnown returns entries.Missing unless result, the state of that ID, holds whatever the missing history contains.
-func (m *Machine) checkKnown(result Result, entries *idEntries) error {
+func (c *idClassifier) checkKnown(result Result, entries *idEntries) error {
 	isUnpositioned := result.Operation != nil && !result.HasPosition()
-	if result.Status == StatusTentative || (isUnpositioned && entries.CoversLifetime(m.config.Network, result.Operation)) ||
-		(result.record != nil && !m.isPassed(result.Operation)) {
+	if result.Status == StatusTentative || (isUnpositioned && entries.CoversLifetime(c.config.Network, result.Operation)) ||
+		(result.record != nil && !c.isPassed(result.Operation)) {
 		return nil
 	}
 	return entries.Missing
 }
 
 // addMarker returns an expiry that the node stored itself with the marker that records it.
-func (m *Machine) addMarker(expired State, entries *idEntries) State {
-	if marker := entries.getLastMarker(); m.final.Configuration.IsVersion2() && marker > expired.Operation.GetPredecessor() {
+func (c *idClassifier) addMarker(expired State, entries *idEntries) State {
+	if marker := entries.getLastMarker(); c.final.Configuration.IsVersion2() && marker > expired.Operation.GetPredecessor() {
 		expired.Marker, expired.IsPermanent = marker, entries.IsPermanent
 	}
 	return expired

@@ -31,7 +31,7 @@ type Item struct {
 	operation *protocol.Operation
 	batch     *protocol.Batch
 	indexes   []int
-	// knownCutoffMs is Machine.getCutoffMs when the machine logs operation, and later when it releases the item to the router.
+	// knownCutoffMs is ledgerView.getCutoffMs when the machine logs operation, and later when it releases the item to the router.
 	knownCutoffMs int64
 	// lateDeadlineMs is set for a batch of expired operations, which is not logged. The router resends it until that ledger time.
 	lateDeadlineMs int64
@@ -135,10 +135,10 @@ func getLaterGroup(group *writeGroup, candidate *record) *writeGroup {
 	return group
 }
 
-func (m *Machine) appendItem(item Item) {
-	group := m.openGroup
+func (q *writeQueue) appendItem(item Item) {
+	group := q.openGroup
 	if len(group.items) == 0 {
-		group.dueTime = m.syncSchedule.getDueTime(m.config.GetTime(), m.router.getStatus().sendDeadline)
+		group.dueTime = q.syncSchedule.getDueTime(q.config.GetTime(), q.router.getStatus().sendDeadline)
 	}
 	group.items = append(group.items, item)
 	if item.batch != nil {
@@ -167,60 +167,60 @@ func (m *Machine) RequestSync(results []Result, waitTimeout time.Duration) Signa
 	return group.synced
 }
 
-// GetDeadline returns when Advance is next needed without any input, or zero if never.
-func (m *Machine) GetDeadline() time.Time {
-	if m.writtenGroup != nil || len(m.openGroup.items) == 0 {
+// getDeadline returns when the next write starts, or zero if none can.
+func (q *writeQueue) getDeadline() time.Time {
+	if q.writtenGroup != nil || len(q.openGroup.items) == 0 {
 		return time.Time{}
 	}
-	return m.syncSchedule.getStartTime(m.openGroup.dueTime)
+	return q.syncSchedule.getStartTime(q.openGroup.dueTime)
 }
 
-func (m *Machine) startWriteIfDue() {
-	deadline := m.GetDeadline()
+func (q *writeQueue) startWriteIfDue() {
+	deadline := q.getDeadline()
 	if deadline.IsZero() {
 		return
 	}
-	if now := m.config.GetTime(); !now.Before(deadline) {
-		m.syncSchedule.lastStartTime = now
-		m.effects.Write = &Write{m.openGroup.items}
-		m.writtenGroup, m.openGroup = m.openGroup, newWriteGroup(m.openGroup.number+1)
+	if now := q.config.GetTime(); !now.Before(deadline) {
+		q.syncSchedule.lastStartTime = now
+		q.effects.Write = &Write{q.openGroup.items}
+		q.writtenGroup, q.openGroup = q.openGroup, newWriteGroup(q.openGroup.number+1)
 	}
 }
 
 // CompleteWrite reports that the last Write is durable, and ends in lastSegment of the log. Only this
 // acknowledges its items and releases them to the router.
 func (m *Machine) CompleteWrite(lastSegment uint32) {
-	group, hasNewSegment := m.writtenGroup, lastSegment != m.lastSegment
+	group, hasNewSegment := m.writes.writtenGroup, lastSegment != m.table.lastSegment
 	for _, pending := range group.rewritten {
-		m.moveToLastSegment(pending)
+		m.table.moveToLastSegment(pending)
 	}
-	group.isSynced, m.writtenGroup, m.lastSegment = true, nil, lastSegment
+	group.isSynced, m.writes.writtenGroup, m.table.lastSegment = true, nil, lastSegment
 	m.effects.Signals = append(m.effects.Signals, group.synced)
 	m.effects.Items = append(m.effects.Items, slices.DeleteFunc(group.items, func(item Item) bool { return item.isHeld })...)
-	if group.items, group.rewritten = nil, nil; hasNewSegment && m.sweptHistory != (historyState{}) {
+	if group.items, group.rewritten = nil, nil; hasNewSegment && m.resolver.sweptHistory != (historyState{}) {
 		m.rewriteAwaitingRecords()
 	}
-	m.releaseRows()
-	m.metrics.setBacklog(&m.backlog, &m.blocked)
-	m.metrics.syncSeconds.Observe(m.syncSchedule.recordCompletion(m.config.GetTime()).Seconds())
+	m.sequencer.releaseRows()
+	m.metrics.setBacklog(&m.table.backlog, &m.table.blocked)
+	m.metrics.syncSeconds.Observe(m.writes.syncSchedule.recordCompletion(m.config.GetTime()).Seconds())
 }
 
 // moveToLastSegment releases the earlier segments of pending.
-func (m *Machine) moveToLastSegment(pending *record) {
+func (t *recordTable) moveToLastSegment(pending *record) {
 	if pending.isResolved {
 		return
 	}
-	if m.segmentCounts[pending.firstSegment]--; m.segmentCounts[pending.firstSegment] == 0 {
-		delete(m.segmentCounts, pending.firstSegment)
+	if t.segmentCounts[pending.firstSegment]--; t.segmentCounts[pending.firstSegment] == 0 {
+		delete(t.segmentCounts, pending.firstSegment)
 	}
-	pending.firstSegment = m.lastSegment
-	m.segmentCounts[pending.firstSegment]++
+	pending.firstSegment = t.lastSegment
+	t.segmentCounts[pending.firstSegment]++
 }
 
 // GetFirstSegment returns a segment before which the log holds only terminal operations.
 func (m *Machine) GetFirstSegment() uint32 {
-	firstSegment := m.lastSegment
-	for segment := range m.segmentCounts {
+	firstSegment := m.table.lastSegment
+	for segment := range m.table.segmentCounts {
 		firstSegment = min(firstSegment, segment)
 	}
 	return firstSegment
@@ -234,7 +234,7 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 		if err != nil {
 			return err
 		}
-		m.lastSegment = segment
+		m.table.lastSegment = segment
 		for _, item := range items {
 			m.restoreItem(item, request)
 		}
@@ -243,12 +243,12 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 	if err != nil {
 		return err
 	}
-	if err = m.sweepRecords(true); err == nil {
+	if err = m.resolver.sweepRecords(true); err == nil {
 		m.cancelCutOffRecords()
 		m.checkUnattributed()
-		m.startRequest(request)
+		m.sequencer.startRequest(request)
 	}
-	m.metrics.setBacklog(&m.backlog, &m.blocked)
+	m.metrics.setBacklog(&m.table.backlog, &m.table.blocked)
 	return err
 }
 
@@ -264,7 +264,7 @@ func (m *Machine) restoreItem(item Item, request *orderedRequest) {
 			m.effects.Items = append(m.effects.Items, item)
 		case restored.holder == nil: // It replaces a client's batch.
 			restored.holder = request
-			m.assignBacklog(restored)
+			m.table.assignBacklog(restored)
 		}
 	}
 	for _, index := range item.indexes {
@@ -283,14 +283,14 @@ func (m *Machine) restoreRecord(logged *record) *record {
 		return nil
 	}
 	expired, isFound, err := m.findExpiry(operation.GetKey())
-	if err != nil || (isFound && !isLaterAttempt(operation, expired.Operation) && !m.needsConfirmation(expired)) {
+	if err != nil || (isFound && !isLaterAttempt(operation, expired.Operation) && !m.ids.needsConfirmation(expired)) {
 		return nil
 	}
 	if !m.isLedgerAuthentic() {
-		return m.addRecord(logged)
+		return m.table.addRecord(logged)
 	}
 	if entries, err := m.readEntries(operation.GetKey()); err != nil || entries.hasEnded(operation) {
 		return nil
 	}
-	return m.addRecord(logged)
+	return m.table.addRecord(logged)
 }

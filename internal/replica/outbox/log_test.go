@@ -25,11 +25,12 @@ func TestSyncIsDeferredUntilShortlyBeforeTheSendDeadline(t *testing.T) {
 		"recent fsync":     {150 * millisecond, 0, 3 * millisecond, 0, 1, 7 * millisecond},
 		"large batch":      {150 * millisecond, 0, time.Second, time.Second, maxDeferredOperationCount, 0},
 	} {
-		m := &Machine{router: &Router{}, openGroup: newWriteGroup(0), syncSchedule: syncSchedule{now.Add(-test.lastStartAge), test.syncDuration}}
+		m := newMachine(Config{}, nil, &Router{})
+		m.writes.syncSchedule = syncSchedule{now.Add(-test.lastStartAge), test.syncDuration}
 		m.config.GetTime = func() time.Time { return now }
 		m.router.status.Store(&routerStatus{sendDeadline: now.Add(test.sendDeadline)})
-		m.appendItem(Item{batch: &protocol.Batch{Operations: make([]protocol.Operation, test.operationCount)}})
-		m.RequestSync([]Result{{record: &record{group: m.openGroup}}}, test.waitTimeout)
+		m.writes.appendItem(Item{batch: &protocol.Batch{Operations: make([]protocol.Operation, test.operationCount)}})
+		m.RequestSync([]Result{{record: &record{group: m.writes.openGroup}}}, test.waitTimeout)
 		if actual := max(0, m.GetDeadline().Sub(now)); actual != test.expected {
 			t.Errorf("%s: expected a deferral of %s, actual %s", name, test.expected, actual)
 		}

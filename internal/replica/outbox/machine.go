@@ -6,13 +6,11 @@ package outbox
 import (
 	"cmp"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 )
@@ -107,40 +105,17 @@ type Effects struct {
 // Machine is the state of a node's outbox. The driver serializes its calls unless stated, and follows
 // each group of them with Advance.
 type Machine struct {
-	config  Config
+	*ledgerView
+	table     *recordTable
+	writes    *writeQueue
+	limiter   *loadLimiter
+	ids       *idClassifier
+	sequencer *rowSequencer
+	resolver  *recordResolver
+
 	metrics *metrics
 	router  *Router // Only its published status is read.
 	effects Effects
-	err     error
-
-	newestSlot     atomic.Uint64 // The highest slot of an accepted block.
-	tentativeChain atomic.Pointer[[]*ledger.Diff]
-	tentative      tentativeIndex
-	final          *ledger.Summary // The last commit applied to records.
-
-	records          map[protocol.OperationKey]*record
-	memberCounts     [protocol.MaxMemberCount]int32 // The number of records of each member.
-	returnCounts     [protocol.MaxMemberCount]int32 // The returns among memberCounts.
-	governanceCounts [protocol.MaxMemberCount]int32 // The governance actions among memberCounts.
-	minExpiryMs      int64                          // No record has an earlier check time.
-	backlog          backlog                        // The records that wait for the network.
-	blocked          backlog                        // The other records. They say nothing about load.
-	admitted         leakyBucket
-	peak             submission.PeakBucket
-	announced        announcements
-	expiryPacer      expiryPacer
-	orderedRequests  []*orderedRequest
-	admissionCount   uint64                  // The number of calls of addRecord.
-	sequences        []*sequence             // Those with a pending row.
-	sequenceCount    uint64                  // The number of sequence IDs since the start.
-	listedIn         *protocol.Configuration // The last one in which checkNodeIsListed found the node.
-	replacedIn       *ledger.Summary         // The value of final when another node of the member stated that this one is replaced.
-	sweptHistory     historyState            // Of the last sweep.
-
-	openGroup, writtenGroup *writeGroup
-	lastSegment             uint32
-	segmentCounts           map[uint32]int // The number of records by their firstSegment.
-	syncSchedule            syncSchedule
 }
 
 // New resumes both machines from the log. Machine.Advance must follow.
@@ -149,19 +124,33 @@ func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	router := newRouter(config.Settings, final.Checkpoint)
 	router.lastVersion3Block = config.Store.GetLastVersion3Block()
 	router.hasVersion3Attempts.Store(!config.Network.Configuration.IsVersion4())
-	m := &Machine{
-		config: config, metrics: newMetrics(config.Registerer, router), router: router, final: final,
-		records:       map[protocol.OperationKey]*record{},
-		segmentCounts: map[uint32]int{}, openGroup: newWriteGroup(0),
-	}
+	m := newMachine(config, final, router)
 	return m, router, m.restoreRecords(scanLog)
 }
+
+func newMachine(config Config, final *ledger.Summary, router *Router) *Machine {
+	view := &ledgerView{config: config, final: final}
+	m := &Machine{ledgerView: view, metrics: newMetrics(config.Registerer, router), router: router}
+	m.table = &recordTable{ledgerView: view, effects: &m.effects, records: map[protocol.OperationKey]*record{}, segmentCounts: map[uint32]int{}}
+	m.writes = &writeQueue{ledgerView: view, effects: &m.effects, router: router, openGroup: newWriteGroup(0)}
+	m.limiter = &loadLimiter{ledgerView: view, table: m.table, router: router}
+	m.ids = &idClassifier{ledgerView: view, table: m.table}
+	m.sequencer = &rowSequencer{ledgerView: view, table: m.table, effects: &m.effects, metrics: m.metrics}
+	m.resolver = &recordResolver{ledgerView: view, table: m.table, ids: m.ids, effects: &m.effects, metrics: m.metrics, router: router}
+	return m
+}
+
+// GetDeadline returns when Advance is next needed without any input, or zero if never.
+func (m *Machine) GetDeadline() time.Time { return m.writes.getDeadline() }
+
+// CheckFairShare returns an ErrOverloaded while the member may add no load.
+func (m *Machine) CheckFairShare() error { return m.limiter.checkFairShare() }
 
 // Advance starts the write that is due, and returns the effects since the last call. After an error the
 // node must stop.
 func (m *Machine) Advance() (Effects, error) {
 	if m.err == nil {
-		m.startWriteIfDue()
+		m.writes.startWriteIfDue()
 	}
 	effects := m.effects
 	effects.Items = m.removeCutOffItems(effects.Items)
@@ -170,10 +159,10 @@ func (m *Machine) Advance() (Effects, error) {
 }
 
 // Stop makes every later request fail with the first err, without a read of the stores.
-func (m *Machine) Stop(err error) { m.err = cmp.Or(m.err, err) }
+func (v *ledgerView) Stop(err error) { v.err = cmp.Or(v.err, err) }
 
 // CountPending returns the number of accepted operations that are not terminal.
-func (m *Machine) CountPending() int { return len(m.records) }
+func (m *Machine) CountPending() int { return len(m.table.records) }
 
 // ObserveBlock reports a block that the DAG accepted. It may run concurrently with the other methods.
 func (m *Machine) ObserveBlock(block *protocol.Block) {

@@ -15,30 +15,30 @@ type historyState struct {
 }
 
 // canRecoverHistory reports whether the node expects a backfill to supply every missing entry of member.
-func (m *Machine) canRecoverHistory(member protocol.MemberIndex) bool {
-	return member == m.config.Self
+func (v *ledgerView) canRecoverHistory(member protocol.MemberIndex) bool {
+	return member == v.config.Self
 }
 
 // needsMissingHistory reports whether the ID of operation, of which the node holds nothing, is known to depend on entries that
 // the node lacks. The first use of an ID does not: see checkForeignID.
-func (m *Machine) needsMissingHistory(operation *protocol.Operation, entries *idEntries) bool {
+func (c *idClassifier) needsMissingHistory(operation *protocol.Operation, entries *idEntries) bool {
 	return entries.Missing != nil && (entries.HasUnknownOutcome || entries.MissingEntry != protocol.NoPredecessor ||
 		(entries.MissingMarker != protocol.NoPredecessor && needsMarker(operation.Kind)) ||
-		(m.isPassed(operation) && !entries.CoversLifetime(m.config.Network, operation)))
+		(c.isPassed(operation) && !entries.CoversLifetime(c.config.Network, operation)))
 }
 
 // describeMissingHistory returns the response to a request that needsMissingHistory. It is retryable if the history can
 // be recovered, unless the ID is known to be consumed.
-func (m *Machine) describeMissingHistory(entries *idEntries) error {
-	if m.canRecoverHistory(entries.Key.Member) && (entries.MissingEntry == protocol.NoPredecessor || entries.IsMissingEntryRetriable) {
+func (c *idClassifier) describeMissingHistory(entries *idEntries) error {
+	if c.canRecoverHistory(entries.Key.Member) && (entries.MissingEntry == protocol.NoPredecessor || entries.IsMissingEntryRetriable) {
 		return fmt.Errorf("id %s: %w", entries.Key.ID, ErrHistoryGap)
 	}
 	return entries.Missing
 }
 
 // checkOutcomeKnown returns ErrOutcomeUnknown if the attempt of the ID of entries waits for history that the node still lacks.
-func (m *Machine) checkOutcomeKnown(entries *idEntries, hasHistoryGap bool) error {
-	pending := m.records[entries.Key]
+func (c *idClassifier) checkOutcomeKnown(entries *idEntries, hasHistoryGap bool) error {
+	pending := c.table.records[entries.Key]
 	if pending == nil || !pending.awaitsHistory || entries.IsConsumed() || (entries.Missing == nil && !hasHistoryGap) {
 		return nil
 	}
@@ -52,25 +52,25 @@ const maxRewrittenBytesPerSegment = 1 << 20
 // otherwise prevent every truncation of the log.
 func (m *Machine) rewriteAwaitingRecords() {
 	var awaiting []*record
-	firstSegment := m.lastSegment
-	for _, pending := range m.records {
+	firstSegment := m.table.lastSegment
+	for _, pending := range m.table.records {
 		if pending.awaitsHistory {
 			awaiting, firstSegment = append(awaiting, pending), min(firstSegment, pending.firstSegment)
 		}
 	}
 	slices.SortFunc(awaiting, func(a, b *record) int { return bytes.Compare(a.operation.ID[:], b.operation.ID[:]) })
-	items, sizeBytes := m.buildLogItems(awaiting)
-	if sizeBytes > int(m.lastSegment-firstSegment)*maxRewrittenBytesPerSegment {
+	items, sizeBytes := m.table.buildLogItems(awaiting)
+	if sizeBytes > int(m.table.lastSegment-firstSegment)*maxRewrittenBytesPerSegment {
 		return
 	}
 	for _, item := range items {
-		m.appendItem(item)
+		m.writes.appendItem(item)
 	}
-	m.openGroup.rewritten = awaiting
+	m.writes.openGroup.rewritten = awaiting
 }
 
 // buildLogItems returns the items that restore records. The router gets none of them.
-func (m *Machine) buildLogItems(records []*record) (items []Item, sizeBytes int) {
+func (t *recordTable) buildLogItems(records []*record) (items []Item, sizeBytes int) {
 	hasItem := map[*protocol.Batch]bool{}
 	for _, pending := range records {
 		if batch := pending.batch; batch == nil {
@@ -79,7 +79,7 @@ func (m *Machine) buildLogItems(records []*record) (items []Item, sizeBytes int)
 		} else if !hasItem[batch] {
 			item := Item{batch: batch, isHeld: true}
 			for index := range batch.Operations {
-				if row := m.records[batch.Operations[index].GetKey()]; row != nil && row.batch == batch {
+				if row := t.records[batch.Operations[index].GetKey()]; row != nil && row.batch == batch {
 					item.indexes = append(item.indexes, index)
 				}
 			}

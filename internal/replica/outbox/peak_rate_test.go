@@ -24,13 +24,13 @@ func TestPeakRateLimitsAdmissionWithoutQueueDelay(t *testing.T) {
 		fixture := protocoltest.NewFixture(4, 4, 4)
 		fixture.Genesis.Configuration.Members[0].QuotaWeight = test.quotaWeight
 		now, actualCount := time.Unix(0, 0), 0
-		m := &Machine{router: &Router{}, final: chaintest.NewChain(t, fixture).CommitBlock(1).Summary}
+		m := newMachine(Config{}, chaintest.NewChain(t, fixture).CommitBlock(1).Summary, &Router{})
 		m.config.GetTime = func() time.Time { return now }
 		m.router.status.Store(&routerStatus{})
 		for range requestCount {
 			now = now.Add(requestInterval)
 			if err := m.CheckFairShare(); err == nil {
-				m.chargeAdmission(requestOperationCount, requestOperationCount*test.sizeBytes)
+				m.limiter.chargeAdmission(requestOperationCount, requestOperationCount*test.sizeBytes)
 				actualCount += requestOperationCount
 			} else if !errors.Is(err, ErrOverloaded) {
 				t.Fatalf("%s: error is %v, expected %v", name, err, ErrOverloaded)

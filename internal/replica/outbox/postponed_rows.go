@@ -60,7 +60,7 @@ func (m *Machine) findUncoveredAccounts(operations []protocol.Operation) map[str
 		}
 		subtractDebit(&operations[index])
 	}
-	for _, pending := range m.records {
+	for _, pending := range m.table.records {
 		subtractDebit(pending.operation)
 	}
 	return uncovered

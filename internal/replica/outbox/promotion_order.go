@@ -31,7 +31,7 @@ func changesNode(update *governance.Update) bool {
 }
 
 // checkPromotionOrder refuses the attempts of batch at newIndexes if a promotion could make one of them change the wrong node.
-// The store is ahead of the records, so each accepted promotion that can take effect is in m.records or precedes head.
+// The store is ahead of the records, so each accepted promotion that can take effect is in m.table.records or precedes head.
 func (m *Machine) checkPromotionOrder(batch *protocol.Batch, head *ledger.Summary, newIndexes []int) error {
 	for _, index := range newIndexes {
 		operation := &batch.Operations[index]
@@ -51,10 +51,10 @@ func (m *Machine) checkPromotionOrder(batch *protocol.Batch, head *ledger.Summar
 
 // hasOtherPendingPromotion reports whether a promotion of key.Member under another ID can execute after head.
 func (m *Machine) hasOtherPendingPromotion(key protocol.OperationKey, head *ledger.Summary) bool {
-	if m.governanceCounts[key.Member] == 0 {
+	if m.table.governanceCounts[key.Member] == 0 {
 		return false
 	}
-	for otherKey, pending := range m.records {
+	for otherKey, pending := range m.table.records {
 		if otherKey.Member != key.Member || otherKey == key || pending.batch == nil || decodeUpdate(pending.operation).PromoteSecondary == 0 ||
 			m.isPassed(pending.operation) || !submission.HasAuthority(head.Configuration, pending.batch) {
 			continue

@@ -14,7 +14,7 @@ func (m *Machine) CopyResolutions(results []Result, index int) (int, Signal) {
 		switch record := results[index].record; {
 		case record == nil:
 		case record.isResolved:
-			results[index] = m.getResolution(&results[index])
+			results[index] = m.ids.getResolution(&results[index])
 		default:
 			if record.resolved == nil {
 				record.resolved = make(Signal)
@@ -31,7 +31,7 @@ func (r *Result) IsUnresolved() bool { return r.record != nil }
 // CopyResolution updates result if its attempt has ended.
 func (m *Machine) CopyResolution(result *Result) {
 	if result.IsUnresolved() && result.record.isResolved {
-		*result = m.getResolution(result)
+		*result = m.ids.getResolution(result)
 	}
 }
 
@@ -41,7 +41,7 @@ func (r *Result) IsTentativeElsewhere() bool { return r.record == nil && r.Statu
 // RefreshTentative updates result, which IsTentativeElsewhere, if its ID now has a terminal state.
 func (m *Machine) RefreshTentative(result *Result) {
 	if current, _, err := m.FindState(result.Operation.GetKey()); err == nil && current.Status.IsTerminal() {
-		*result = m.matchState(result.getSubmitted(), current)
+		*result = m.ids.matchState(result.getSubmitted(), current)
 	}
 }
 
@@ -52,10 +52,10 @@ func (m *Machine) RefreshResults(results []Result) {
 		switch result := &results[index]; {
 		case result.record == nil:
 		case result.record.isResolved:
-			*result = m.getResolution(result)
+			*result = m.ids.getResolution(result)
 		default:
 			if current, _, err := m.FindState(result.Operation.GetKey()); err == nil {
-				*result = m.matchState(result.getSubmitted(), current)
+				*result = m.ids.matchState(result.getSubmitted(), current)
 			}
 		}
 	}
@@ -67,25 +67,25 @@ func (m *Machine) RefreshResults(results []Result) {
 func (m *Machine) FindState(key protocol.OperationKey) (Result, bool, error) {
 	chain := m.tentativeChain.Load() // Before the store, so that a diff being committed is in one of them.
 	hasHistoryGap := m.hasHistoryGap()
-	result, entries, err := m.findAttempt(key)
+	result, entries, err := m.ids.findAttempt(key)
 	if err != nil || entries.IsConsumed() {
 		return result, err == nil, err
 	}
-	result = m.addTentativeState(chain, key, result)
-	if err := cmp.Or(m.checkOutcomeKnown(&entries, hasHistoryGap), m.checkKnown(result, &entries), m.checkReport(result, &entries, hasHistoryGap)); err != nil {
+	result = m.ids.addTentativeState(chain, key, result)
+	if err := cmp.Or(m.ids.checkOutcomeKnown(&entries, hasHistoryGap), m.ids.checkKnown(result, &entries), m.ids.checkReport(result, &entries, hasHistoryGap)); err != nil {
 		return Result{}, false, err
 	}
 	return result, result.Operation != nil, nil
 }
 
 // checkReport returns the reason, if any, not to report result as the state of the ID of entries. result may be empty.
-func (m *Machine) checkReport(result Result, entries *idEntries, hasHistoryGap bool) error {
-	err := cmp.Or(m.checkCanResolve(result), m.checkVersion3Report(result.State, entries))
-	if !entries.IsConsumed() && m.isRetriable(result.State) {
-		switch facts := m.collectFacts(result.Operation, result.State, entries, hasHistoryGap); {
+func (c *idClassifier) checkReport(result Result, entries *idEntries, hasHistoryGap bool) error {
+	err := cmp.Or(c.checkCanResolve(result), c.checkVersion3Report(result.State, entries))
+	if !entries.IsConsumed() && c.isRetriable(result.State) {
+		switch facts := c.collectFacts(result.Operation, result.State, entries, hasHistoryGap); {
 		case facts.hasHistoryGap:
 			err = ErrHistoryGap
-		case m.isUnconfirmedExpiry(result.State, entries):
+		case c.isUnconfirmedExpiry(result.State, entries):
 			err = cmp.Or(err, ErrOutdatedSignature)
 		}
 	}

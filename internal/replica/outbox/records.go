@@ -16,10 +16,10 @@ type record struct {
 	operation    *protocol.Operation
 	sizeBytes    int
 	group        *writeGroup     // Nil if the record was restored from the log.
-	backlog      *backlog        // Machine.backlog or Machine.blocked.
+	backlog      *backlog        // recordTable.backlog or recordTable.blocked.
 	firstSegment uint32          // No earlier segment of the log holds an attempt of the record.
 	batch        *protocol.Batch // Nil if the node signs the operation.
-	// knownCutoffMs is Machine.getCutoffMs at the admission of an operation that the node signs.
+	// knownCutoffMs is ledgerView.getCutoffMs at the admission of an operation that the node signs.
 	knownCutoffMs int64
 
 	// holder is the request that has not released the operation to the router yet, or nil.
@@ -28,7 +28,7 @@ type record struct {
 	isOrdered bool
 	// isTrailingRepeat is set once a request has repeated the operation after its last new row. It can execute before that row.
 	isTrailingRepeat bool
-	// admissionIndex is Machine.admissionCount at the admission of the first attempt.
+	// admissionIndex is recordTable.admissionCount at the admission of the first attempt.
 	admissionIndex uint64
 	// sequence is that in which the operation left, or nil.
 	sequence *sequence
@@ -64,100 +64,100 @@ func (r *record) getCheckTimeMs() int64 {
 }
 
 // addRecord starts the attempt added, or replaces the pending one if isLaterAttempt.
-func (m *Machine) addRecord(added *record) *record {
+func (t *recordTable) addRecord(added *record) *record {
 	key := added.operation.GetKey()
-	added.firstSegment, added.admissionIndex = m.lastSegment, m.admissionCount
-	m.admissionCount++
-	if existing := m.records[key]; existing != nil {
-		if !isLaterAttempt(added.operation, existing.operation) && !m.replacesBatch(added.batch, added.operation, existing) {
+	added.firstSegment, added.admissionIndex = t.lastSegment, t.admissionCount
+	t.admissionCount++
+	if existing := t.records[key]; existing != nil {
+		if !isLaterAttempt(added.operation, existing.operation) && !t.replacesBatch(added.batch, added.operation, existing) {
 			return existing
 		}
-		m.uncountRecord(existing)
+		t.uncountRecord(existing)
 		existing.operation, existing.batch, existing.group, existing.requestDeadlineMs = added.operation, added.batch, added.group, 0
 		existing.sizeBytes += added.sizeBytes
 		added, existing.awaitsHistory, existing.isEnding = existing, false, false
-	} else if m.config.Observer != nil {
-		m.config.Observer.ObserveAttempt(m.config.GetTime(), added.operation, added.group == nil)
+	} else if t.config.Observer != nil {
+		t.config.Observer.ObserveAttempt(t.config.GetTime(), added.operation, added.group == nil)
 	}
-	m.records[key] = added
-	m.minExpiryMs = min(m.minExpiryMs, added.operation.ExpiresAtMs)
-	m.selectBacklog(added).addRecord(added)
-	m.segmentCounts[added.firstSegment]++
-	m.memberCounts[key.Member]++
+	t.records[key] = added
+	t.minExpiryMs = min(t.minExpiryMs, added.operation.ExpiresAtMs)
+	t.selectBacklog(added).addRecord(added)
+	t.segmentCounts[added.firstSegment]++
+	t.memberCounts[key.Member]++
 	switch added.operation.Kind {
 	case protocol.KindGovernance:
-		m.governanceCounts[key.Member]++
+		t.governanceCounts[key.Member]++
 	case protocol.KindReturn:
-		m.returnCounts[added.operation.Member]++
+		t.returnCounts[added.operation.Member]++
 	}
 	return added
 }
 
 // uncountRecord removes counted from the totals to which addRecord added it.
-func (m *Machine) uncountRecord(counted *record) {
+func (t *recordTable) uncountRecord(counted *record) {
 	operation := counted.operation
 	counted.backlog.removeRecord(counted)
-	m.segmentCounts[counted.firstSegment]--
-	if m.segmentCounts[counted.firstSegment] == 0 {
-		delete(m.segmentCounts, counted.firstSegment)
+	t.segmentCounts[counted.firstSegment]--
+	if t.segmentCounts[counted.firstSegment] == 0 {
+		delete(t.segmentCounts, counted.firstSegment)
 	}
-	m.memberCounts[operation.Member]--
+	t.memberCounts[operation.Member]--
 	switch operation.Kind {
 	case protocol.KindGovernance:
-		m.governanceCounts[operation.Member]--
+		t.governanceCounts[operation.Member]--
 	case protocol.KindReturn:
-		m.returnCounts[operation.Member]--
+		t.returnCounts[operation.Member]--
 	}
 }
 
-// selectBacklog returns m.backlog if only the network's capacity delays pending.
-func (m *Machine) selectBacklog(pending *record) *backlog {
+// selectBacklog returns t.backlog if only the network's capacity delays pending.
+func (t *recordTable) selectBacklog(pending *record) *backlog {
 	var key protocol.PublicKey
 	if pending.batch != nil {
 		key = pending.batch.Key
 	} else {
-		key = m.getSigningKey()
+		key = t.getSigningKey()
 	}
 	operation := pending.operation
-	if pending.holder != nil || m.isPassed(operation) || !ledger.HasAuthority(m.final.Configuration, operation.Member, key, operation.Kind) {
-		return &m.blocked
+	if pending.holder != nil || t.isPassed(operation) || !ledger.HasAuthority(t.final.Configuration, operation.Member, key, operation.Kind) {
+		return &t.blocked
 	}
-	return &m.backlog
+	return &t.backlog
 }
 
 // assignBacklog moves pending to the backlog of its current state.
-func (m *Machine) assignBacklog(pending *record) {
+func (t *recordTable) assignBacklog(pending *record) {
 	pending.backlog.removeRecord(pending)
-	m.selectBacklog(pending).addRecord(pending)
+	t.selectBacklog(pending).addRecord(pending)
 }
 
 // getSigningKey returns the key with which the node signs its batches.
-func (m *Machine) getSigningKey() protocol.PublicKey {
-	return submission.SelectSigner(m.final.Configuration, m.config.Self, m.config.PaymentSigner, m.config.IdentitySigner).GetPublicKey()
+func (v *ledgerView) getSigningKey() protocol.PublicKey {
+	return submission.SelectSigner(v.final.Configuration, v.config.Self, v.config.PaymentSigner, v.config.IdentitySigner).GetPublicKey()
 }
 
 // resolveRecord ends an attempt with the terminal state of its key.
-func (m *Machine) resolveRecord(resolved *record, state State) {
+func (r *recordResolver) resolveRecord(resolved *record, state State) {
 	if state.Status == StatusExpired {
-		m.metrics.expiredOperations.Inc()
+		r.metrics.expiredOperations.Inc()
 	}
-	if err := m.checkVersion3Resolution(resolved, state); err != nil {
-		m.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, err)})
+	if err := r.ids.checkVersion3Resolution(resolved, state); err != nil {
+		r.table.endRecord(resolved, Result{Err: fmt.Errorf("id %s: %w", resolved.operation.ID, err)})
 		return
 	}
-	m.endRecord(resolved, m.matchState(resolved.operation, Result{State: state}))
+	r.table.endRecord(resolved, r.ids.matchState(resolved.operation, Result{State: state}))
 }
 
-func (m *Machine) endRecord(resolved *record, resolution Result) {
+func (t *recordTable) endRecord(resolved *record, resolution Result) {
 	resolved.isResolved, resolved.resolution = true, resolution
-	if m.config.Observer != nil {
-		m.config.Observer.ObserveResolution(resolved.operation, resolution)
+	if t.config.Observer != nil {
+		t.config.Observer.ObserveResolution(resolved.operation, resolution)
 	}
 	if resolved.resolved != nil {
-		m.effects.Signals = append(m.effects.Signals, resolved.resolved)
+		t.effects.Signals = append(t.effects.Signals, resolved.resolved)
 	}
-	delete(m.records, resolved.operation.GetKey())
-	m.uncountRecord(resolved)
+	delete(t.records, resolved.operation.GetKey())
+	t.uncountRecord(resolved)
 }
 
 // ApplyCommit reports diffs that the store has committed. forwarded are the batches that have passed
@@ -168,22 +168,22 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	if last.Height <= m.final.Height || m.config.Network.IsBeforeProvenEpoch(last.Configuration.Number) {
 		return
 	}
-	hasRecords := func(member protocol.MemberIndex) bool { return m.memberCounts[member] > 0 }
+	hasRecords := func(member protocol.MemberIndex) bool { return m.table.memberCounts[member] > 0 }
 	for _, diff := range diffs {
-		m.markDeferredBatches(diff)
+		m.sequencer.markDeferredBatches(diff)
 		visitEntries(diff, hasRecords, func(entry ledger.Entry) {
 			if entry.Operation.Kind == protocol.KindExpiryMarker {
-				m.handleMarker(entry.Operation)
-			} else if pending := m.records[entry.Operation.GetKey()]; pending != nil && isEndedBy(pending.operation, entry) {
-				m.resolveRecord(pending, NewFinalState(entry))
+				m.table.handleMarker(entry.Operation)
+			} else if pending := m.table.records[entry.Operation.GetKey()]; pending != nil && isEndedBy(pending.operation, entry) {
+				m.resolver.resolveRecord(pending, NewFinalState(entry))
 			}
 		})
 	}
 	checksAll := diffs[0].Height > m.final.Height+1 || last.Configuration.Number != m.final.Configuration.Number
 	if m.final = last.Summary; checksAll {
-		m.renewExpiryRequests()
+		m.table.renewExpiryRequests()
 	}
-	if err := m.sweepRecords(checksAll); err != nil {
+	if err := m.resolver.sweepRecords(checksAll); err != nil {
 		m.Stop(err)
 		return
 	}
@@ -192,17 +192,17 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	}
 	m.checkUnattributed()
 	m.adoptForwarded(forwarded)
-	m.pruneAnnouncements()
-	m.advanceSequences()
-	m.releaseRows()
+	m.ids.pruneAnnouncements()
+	m.sequencer.advanceSequences()
+	m.sequencer.releaseRows()
 	m.metrics.sequenceBytes.Set(float64(m.final.Records.CountSequenceBytes()))
-	m.metrics.setBacklog(&m.backlog, &m.blocked)
-	m.tentative = tentativeIndex{} // Releases the committed diffs.
-	if invariant.IsEnabled() && len(m.records) == 0 {
-		totals := [...]int{m.backlog.count, m.backlog.sizeBytes, m.blocked.count, m.blocked.sizeBytes, len(m.sequences), len(m.segmentCounts)}
-		hasRequest := slices.ContainsFunc(m.orderedRequests, func(request *orderedRequest) bool { return request.group.isDurable() })
+	m.metrics.setBacklog(&m.table.backlog, &m.table.blocked)
+	m.ids.tentative = tentativeIndex{} // Releases the committed diffs.
+	if invariant.IsEnabled() && len(m.table.records) == 0 {
+		totals := [...]int{m.table.backlog.count, m.table.backlog.sizeBytes, m.table.blocked.count, m.table.blocked.sizeBytes, len(m.sequencer.sequences), len(m.table.segmentCounts)}
+		hasRequest := slices.ContainsFunc(m.sequencer.orderedRequests, func(request *orderedRequest) bool { return request.group.isDurable() })
 		if totals != [len(totals)]int{} || hasRequest {
-			invariant.ReportViolation("an outbox without records has the totals %v and %d ordered requests", totals, len(m.orderedRequests))
+			invariant.ReportViolation("an outbox without records has the totals %v and %d ordered requests", totals, len(m.sequencer.orderedRequests))
 		}
 	}
 }

@@ -32,9 +32,8 @@ func (completeStore) StoreUnknownOutcomes([]protocol.OperationKey) error { retur
 
 func TestRestoredLogWithoutPendingOperationsNeedsOnlyItsLastSegment(t *testing.T) {
 	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
-	m := &Machine{config: Config{Settings: Settings{Network: network}, Store: completeStore{}, Expiries: discardedExpiries{}}, final: ledger.NewGenesisSummary(network, nil)}
-	m.router = newRouter(Settings{Network: network, PaymentSigner: protocoltest.GetSigner(0, "payment"), GetTime: time.Now}, network.GetGenesisCheckpoint())
-	m.metrics = newMetrics(nil, m.router)
+	router := newRouter(Settings{Network: network, PaymentSigner: protocoltest.GetSigner(0, "payment"), GetTime: time.Now}, network.GetGenesisCheckpoint())
+	m := newMachine(Config{Settings: Settings{Network: network}, Store: completeStore{}, Expiries: discardedExpiries{}}, ledger.NewGenesisSummary(network, nil), router)
 	require.NoError(t, m.restoreRecords(func(visit func(uint32, []byte) error) error { return visit(7, []byte{logFormatVersion}) }))
 	require.EqualValues(t, 7, m.GetFirstSegment())
 }

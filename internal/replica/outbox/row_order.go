@@ -25,7 +25,7 @@ type orderedRequest struct {
 	sequence *sequence   // That of the last row that has left rows, or nil.
 	// followed is the record of SubmitOptions.After, or nil. It is the first element of rows.
 	followed *record
-	// earlierCount is Machine.admissionCount at FollowOperation.
+	// earlierCount is recordTable.admissionCount at FollowOperation.
 	earlierCount uint64
 	// awaitsEarlierRows holds the request until no ordered row with an admissionIndex below earlierCount is sendable. It is set
 	// if the request cannot join the sequence of followed, whose outcome can precede those of the rows before it.
@@ -75,7 +75,7 @@ func iterateOperations(records []*record) iter.Seq[*protocol.Operation] {
 // It must precede AdmitRows.
 func (m *Machine) FollowOperation(s *Submission, id protocol.OperationID) {
 	key := protocol.OperationKey{Member: m.config.Self, ID: id}
-	s.request = &orderedRequest{followed: m.records[key], earlierCount: m.admissionCount, awaitsEarlierRows: true}
+	s.request = &orderedRequest{followed: m.table.records[key], earlierCount: m.table.admissionCount, awaitsEarlierRows: true}
 	var followed *protocol.Operation
 	if pending := s.request.followed; pending != nil {
 		followed, s.request.rows, s.request.awaitsEarlierRows = pending.operation, []*record{pending}, pending.isTrailingRepeat
@@ -90,32 +90,32 @@ func (m *Machine) FollowOperation(s *Submission, id protocol.OperationID) {
 }
 
 // startRequest releases the first rows of request if they are durable. Otherwise CompleteWrite does.
-func (m *Machine) startRequest(request *orderedRequest) {
+func (s *rowSequencer) startRequest(request *orderedRequest) {
 	statedRows := request.rows
 	if request.trimRows(); len(request.rows) > 0 {
 		for _, row := range statedRows[len(request.rows):] {
 			row.isTrailingRepeat = true
 		}
 	}
-	if m.releaseRequest(request, m.findMinOrderedIndex); len(request.rows) > 0 {
-		m.orderedRequests = append(m.orderedRequests, request)
+	if s.releaseRequest(request, s.findMinOrderedIndex); len(request.rows) > 0 {
+		s.orderedRequests = append(s.orderedRequests, request)
 	}
 }
 
 // releaseRows gives the router the held rows that may leave now.
-func (m *Machine) releaseRows() {
-	getMinOrderedIndex := sync.OnceValue(m.findMinOrderedIndex)
-	m.orderedRequests = slices.DeleteFunc(m.orderedRequests, func(request *orderedRequest) bool {
-		m.releaseRequest(request, getMinOrderedIndex)
+func (s *rowSequencer) releaseRows() {
+	getMinOrderedIndex := sync.OnceValue(s.findMinOrderedIndex)
+	s.orderedRequests = slices.DeleteFunc(s.orderedRequests, func(request *orderedRequest) bool {
+		s.releaseRequest(request, getMinOrderedIndex)
 		return len(request.rows) == 0
 	})
 }
 
-// findMinOrderedIndex returns the lowest admissionIndex of a sendable row of an ordered request, or m.admissionCount.
-func (m *Machine) findMinOrderedIndex() uint64 {
-	minIndex := m.admissionCount
-	for _, row := range m.records {
-		if row.admissionIndex < minIndex && (row.holder != nil || row.isOrdered) && m.isSendable(row) {
+// findMinOrderedIndex returns the lowest admissionIndex of a sendable row of an ordered request, or s.table.admissionCount.
+func (s *rowSequencer) findMinOrderedIndex() uint64 {
+	minIndex := s.table.admissionCount
+	for _, row := range s.table.records {
+		if row.admissionIndex < minIndex && (row.holder != nil || row.isOrdered) && s.isSendable(row) {
 			minIndex = row.admissionIndex
 		}
 	}
@@ -124,7 +124,7 @@ func (m *Machine) findMinOrderedIndex() uint64 {
 
 // releaseRequest stops at a pending row that the later rows cannot follow through a sequence. That row was admitted
 // before them, so no two requests wait for each other.
-func (m *Machine) releaseRequest(request *orderedRequest, getMinOrderedIndex func() uint64) {
+func (s *rowSequencer) releaseRequest(request *orderedRequest, getMinOrderedIndex func() uint64) {
 	for len(request.rows) > 0 && request.group.isDurable() {
 		switch first := request.rows[0]; {
 		case request.awaitsEarlierRows:
@@ -132,13 +132,13 @@ func (m *Machine) releaseRequest(request *orderedRequest, getMinOrderedIndex fun
 				return
 			}
 			request.awaitsEarlierRows = false
-		case !m.isSendable(first):
+		case !s.isSendable(first):
 			if first.holder == request {
-				m.clearHolder(first)
+				s.clearHolder(first)
 			}
 			request.rows, request.awaitsEarlierRows = request.rows[1:], first == request.followed
 		case request.canSend(first):
-			m.releaseBatch(request)
+			s.releaseBatch(request)
 		case first.sequence != nil && (first.sequence == request.sequence || request.sequence.isFinished()):
 			request.sequence, request.rows = first.sequence, request.rows[1:]
 		default:
@@ -149,13 +149,13 @@ func (m *Machine) releaseRequest(request *orderedRequest, getMinOrderedIndex fun
 
 // releaseBatch sends the first rows of request. They stay in request.rows, for the later rows to follow. Before protocol
 // version 4 they have no sequence, so those wait for their outcome.
-func (m *Machine) releaseBatch(request *orderedRequest) {
-	hasSequences := m.final.Configuration.IsVersion4()
+func (s *rowSequencer) releaseBatch(request *orderedRequest) {
+	hasSequences := s.final.Configuration.IsVersion4()
 	countCapacity := submission.CountMaxBatchCapacity
 	if hasSequences {
 		countCapacity = submission.CountSequenceBatchCapacity
 	}
-	rows := request.rows[:countCapacity(m.config.Network, func(yield func(*protocol.Operation) bool) {
+	rows := request.rows[:countCapacity(s.config.Network, func(yield func(*protocol.Operation) bool) {
 		for _, row := range request.rows {
 			if !request.canSend(row) || !yield(row.operation) {
 				return
@@ -163,37 +163,39 @@ func (m *Machine) releaseBatch(request *orderedRequest) {
 		}
 	})]
 	for _, row := range rows {
-		m.clearHolder(row)
+		s.clearHolder(row)
 	}
 	if request.sequence.isFinished() {
 		if !hasSequences || len(rows) == len(request.rows) {
-			m.sendRows(rows, nil)
+			s.sendRows(rows, nil)
 			request.trimRows()
 			return
 		}
-		request.sequence = m.startSequence(rows[0])
+		request.sequence = s.startSequence(rows[0])
 	}
-	m.appendBatch(request.sequence, slices.Clone(rows))
+	s.appendBatch(request.sequence, slices.Clone(rows))
 }
 
-func (m *Machine) clearHolder(row *record) {
+func (s *rowSequencer) clearHolder(row *record) {
 	if row.holder, row.isOrdered = nil, true; !row.isResolved {
-		m.assignBacklog(row)
+		s.table.assignBacklog(row)
 	}
 }
 
 // sendRows makes the router sign those of rows that the node still sends as one batch. sequence may be nil.
-func (m *Machine) sendRows(rows []*record, sequence *protocol.Sequence) {
+func (s *rowSequencer) sendRows(rows []*record, sequence *protocol.Sequence) {
 	operations := make([]protocol.Operation, 0, len(rows))
 	for _, row := range rows {
-		if m.isSendable(row) {
+		if s.isSendable(row) {
 			operations = append(operations, *row.operation)
 		}
 	}
 	if len(operations) > 0 {
-		m.effects.Items = append(m.effects.Items, Item{rows: operations, sequence: sequence})
+		s.effects.Items = append(s.effects.Items, Item{rows: operations, sequence: sequence})
 	}
 }
 
 // isSendable reports whether row can still execute before its expiry. The later rows do not wait for any other.
-func (m *Machine) isSendable(row *record) bool { return !row.isResolved && !m.isPassed(row.operation) }
+func (s *rowSequencer) isSendable(row *record) bool {
+	return !row.isResolved && !s.isPassed(row.operation)
+}

@@ -35,36 +35,36 @@ func (s *sequence) getExtension(offset int) protocol.Sequence {
 }
 
 // newSequenceID returns an ID that differs between the member's nodes, and between the runs of one node.
-func (m *Machine) newSequenceID(firstRow *record) protocol.SequenceID {
-	m.sequenceCount++
-	seed := codec.AppendUint(codec.AppendBool(firstRow.operation.Hash.AppendTo(nil), m.config.IsSecondary), m.sequenceCount)
-	digest := sha256.Sum256(binary.BigEndian.AppendUint64(seed, uint64(m.config.GetTime().UnixNano())))
+func (s *rowSequencer) newSequenceID(firstRow *record) protocol.SequenceID {
+	s.sequenceCount++
+	seed := codec.AppendUint(codec.AppendBool(firstRow.operation.Hash.AppendTo(nil), s.config.IsSecondary), s.sequenceCount)
+	digest := sha256.Sum256(binary.BigEndian.AppendUint64(seed, uint64(s.config.GetTime().UnixNano())))
 	return protocol.SequenceID(digest[:])
 }
 
-func (m *Machine) startSequence(firstRow *record) *sequence {
-	started := &sequence{id: m.newSequenceID(firstRow)}
-	m.sequences = append(m.sequences, started)
+func (s *rowSequencer) startSequence(firstRow *record) *sequence {
+	started := &sequence{id: s.newSequenceID(firstRow)}
+	s.sequences = append(s.sequences, started)
 	return started
 }
 
 // appendBatch sends rows as the next batch of target.
-func (m *Machine) appendBatch(target *sequence, rows []*record) {
+func (s *rowSequencer) appendBatch(target *sequence, rows []*record) {
 	for _, row := range rows {
 		row.sequence = target
 	}
 	target.batches, target.nextIndex = append(target.batches, sequenceBatch{rows: rows}), target.nextIndex+1
-	m.sendRows(rows, new(target.getExtension(len(target.batches)-1)))
+	s.sendRows(rows, new(target.getExtension(len(target.batches)-1)))
 }
 
 // markDeferredBatches sets sequenceBatch.isDeferred for the batches in the blocks of diff. If the machine has skipped
 // commits, as it does before the proven epoch, any batch may have been deferred there.
-func (m *Machine) markDeferredBatches(diff *ledger.Diff) {
-	if len(m.sequences) == 0 {
+func (s *rowSequencer) markDeferredBatches(diff *ledger.Diff) {
+	if len(s.sequences) == 0 {
 		return
 	}
-	for _, own := range m.sequences {
-		if diff.Height > max(own.markedHeight, m.final.Height)+1 {
+	for _, own := range s.sequences {
+		if diff.Height > max(own.markedHeight, s.final.Height)+1 {
 			for offset := range own.batches {
 				own.batches[offset].isDeferred = true
 			}
@@ -72,11 +72,11 @@ func (m *Machine) markDeferredBatches(diff *ledger.Diff) {
 		own.markedHeight = diff.Height
 	}
 	for batch, outcomes := range diff.IterateBatches() {
-		if batch.Member != m.config.Self || outcomes[0] != protocol.OutcomeDeferred {
+		if batch.Member != s.config.Self || outcomes[0] != protocol.OutcomeDeferred {
 			continue
 		}
 		extension, _ := batch.GetSequence()
-		for _, own := range m.sequences {
+		for _, own := range s.sequences {
 			if firstIndex := own.getExtension(0).Index; own.id == extension.ID && firstIndex <= extension.Index && extension.Index < own.nextIndex {
 				own.batches[extension.Index-firstIndex].isDeferred = true
 			}
@@ -85,14 +85,14 @@ func (m *Machine) markDeferredBatches(diff *ledger.Diff) {
 }
 
 // advanceSequences follows a commit. It forgets the finished batches, and resends those that the ledger has dropped.
-func (m *Machine) advanceSequences() {
-	m.sequences = slices.DeleteFunc(m.sequences, func(own *sequence) bool {
-		for len(own.batches) > 0 && !slices.ContainsFunc(own.batches[0].rows, m.isSendable) {
+func (s *rowSequencer) advanceSequences() {
+	s.sequences = slices.DeleteFunc(s.sequences, func(own *sequence) bool {
+		for len(own.batches) > 0 && !slices.ContainsFunc(own.batches[0].rows, s.isSendable) {
 			own.batches[0], own.batches = sequenceBatch{}, own.batches[1:]
 		}
 		// While the router still has the first batch, the ledger would drop the later ones again.
 		if len(own.batches) > 0 && own.batches[0].isDeferred {
-			m.resendBatches(own)
+			s.resendBatches(own)
 		}
 		return own.isFinished()
 	})
@@ -100,15 +100,15 @@ func (m *Machine) advanceSequences() {
 
 // resendBatches sends the batches of own that are neither in transit nor buffered. It also sends a buffered first batch that
 // waits for an earlier one, whose rows have ended in another way: through another node, a cancellation or their expiry.
-func (m *Machine) resendBatches(own *sequence) {
-	records, self := m.final.Records, m.config.Self
+func (s *rowSequencer) resendBatches(own *sequence) {
+	records, self := s.final.Records, s.config.Self
 	for offset := range own.batches {
 		batch, extension := &own.batches[offset], own.getExtension(offset)
 		isBlocked := extension.IsDue && records.GetNextBatchIndex(self, own.id) < extension.Index
 		if batch.isDeferred && (isBlocked || !records.HasBufferedBatch(self, extension)) {
 			batch.isDeferred = false
-			m.sendRows(batch.rows, &extension)
-			m.metrics.resentSequenceBatches.Inc()
+			s.sendRows(batch.rows, &extension)
+			s.metrics.resentSequenceBatches.Inc()
 		}
 	}
 }

@@ -10,15 +10,15 @@ import (
 )
 
 func TestLargeOutboxSharesOnlyEqualOperationsWithABatch(t *testing.T) {
-	m := &Machine{records: map[protocol.OperationKey]*record{}}
+	m := newMachine(Config{}, nil, nil)
 	var operations []protocol.Operation
 	for number := range uint64(minSharedRecordCount) {
 		operation := protocoltest.NewTransfer(number, 0, 1, 5, 1)
-		m.records[operation.GetKey()], operations = &record{operation: &operation}, append(operations, operation)
+		m.table.records[operation.GetKey()], operations = &record{operation: &operation}, append(operations, operation)
 	}
 	signed, otherAttempt := &operations[0], &operations[1]
 	otherAttempt.Hash[0]++
 	m.ShareOperations([]*protocol.Batch{{Operations: operations}})
-	require.Same(t, signed, m.records[signed.GetKey()].operation)
-	require.NotSame(t, otherAttempt, m.records[otherAttempt.GetKey()].operation)
+	require.Same(t, signed, m.table.records[signed.GetKey()].operation)
+	require.NotSame(t, otherAttempt, m.table.records[otherAttempt.GetKey()].operation)
 }

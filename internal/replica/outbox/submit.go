@@ -70,7 +70,7 @@ func (m *Machine) BeginSubmission(operations []protocol.Operation, refusal error
 	if s.refusal == nil && s.times.currentMs > s.times.maxExpiryMs {
 		s.refusal = fmt.Errorf("%w: the last checkpoint is older than the maximum lifetime", ErrOverloaded)
 	}
-	s.loadErr, s.isVersion4 = m.checkLoad(), m.final.Configuration.IsVersion4()
+	s.loadErr, s.isVersion4 = m.limiter.checkLoad(), m.final.Configuration.IsVersion4()
 	if len(operations) > 1 {
 		s.request = &orderedRequest{rows: make([]*record, 0, len(operations))}
 	}
@@ -127,7 +127,7 @@ func (m *Machine) AdmitRows(s *Submission) {
 	}
 	m.metrics.countRefusals(s.Results[start:s.admittedCount])
 	if s.IsComplete() && s.request != nil {
-		m.startRequest(s.request)
+		m.sequencer.startRequest(s.request)
 	}
 }
 
@@ -136,14 +136,14 @@ func isPostponement(err error) bool {
 	return err != nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrHistoryGap) || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrExpiryAhead))
 }
 
-func (m *Machine) getLedgerTimes() ledgerTimes {
-	network, finalSlot := m.config.Network, m.final.Checkpoint.Slot
+func (v *ledgerView) getLedgerTimes() ledgerTimes {
+	network, finalSlot := v.config.Network, v.final.Checkpoint.Slot
 	times := ledgerTimes{
 		finalMs:     network.GetSlotTimeMs(finalSlot),
-		currentMs:   network.GetSlotTimeMs(max(finalSlot, protocol.Slot(m.newestSlot.Load()))),
+		currentMs:   network.GetSlotTimeMs(max(finalSlot, protocol.Slot(v.newestSlot.Load()))),
 		maxExpiryMs: network.GetSlotTimeMs(finalSlot) + network.Timing.MaxLifetimeMs,
 	}
-	times.defaultExpiryMs = min(times.currentMs+m.final.Configuration.Parameters.DefaultLifetimeMs, times.maxExpiryMs)
+	times.defaultExpiryMs = min(times.currentMs+v.final.Configuration.Parameters.DefaultLifetimeMs, times.maxExpiryMs)
 	return times
 }
 
@@ -183,7 +183,7 @@ func (m *Machine) verifyCounterLeg(operation *protocol.Operation) error {
 
 func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	times, refusal := s.times, s.refusal
-	known, isAttempt := m.classifyRequest(attempt.operation, false)
+	known, isAttempt := m.ids.classifyRequest(attempt.operation, false)
 	if !isAttempt {
 		return known
 	}
@@ -194,11 +194,11 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if loadErr := cmp.Or(s.rowRefusal, s.loadErr); refusal == nil && loadErr != nil && m.addsLoad(*operation) {
 		refusal = loadErr
 	}
-	attempt.sizeBytes, attempt.group, attempt.knownCutoffMs = operation.GetMaxSizeBytes(), m.openGroup, m.getCutoffMs()
+	attempt.sizeBytes, attempt.group, attempt.knownCutoffMs = operation.GetMaxSizeBytes(), m.writes.openGroup, m.getCutoffMs()
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), checkSettleBy(operation, times.finalMs),
-		m.checkAttemptExpiry(operation.ExpiresAtMs, times), m.checkOwnIDTime(operation.ID, times))
+		m.checkAttemptExpiry(operation.ExpiresAtMs, times), m.ids.checkOwnIDTime(operation.ID, times))
 	if err == nil && !operation.Kind.RevokesToken() {
-		err = cmp.Or(m.checkCapacity(1, attempt.sizeBytes), m.checkEntryQuota(operation))
+		err = cmp.Or(m.limiter.checkCapacity(1, attempt.sizeBytes), m.limiter.checkEntryQuota(operation))
 	}
 	if err == nil {
 		err = m.authorizeRow(s)
@@ -207,24 +207,24 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		return Result{Err: err}
 	}
 	if isCharged(*operation) {
-		m.chargeAdmission(1, attempt.sizeBytes)
+		m.limiter.chargeAdmission(1, attempt.sizeBytes)
 	}
 	m.trackUnattributed(operation, s)
-	added := m.addRecord(attempt)
-	m.appendItem(Item{operation: operation, knownCutoffMs: attempt.knownCutoffMs, isHeld: added.holder != nil})
+	added := m.table.addRecord(attempt)
+	m.writes.appendItem(Item{operation: operation, knownCutoffMs: attempt.knownCutoffMs, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation.GetAttempt()}, record: added, submitted: operation}
 }
 
 // checkAuthority returns an ErrUnauthorized unless the node can sign an operation of kind.
-func (m *Machine) checkAuthority(kind protocol.OperationKind) error {
-	if m.config.PaymentSigner == nil && !kind.IsSignableByNode() {
+func (v *ledgerView) checkAuthority(kind protocol.OperationKind) error {
+	if v.config.PaymentSigner == nil && !kind.IsSignableByNode() {
 		return ErrNoPaymentKey
 	}
-	if !ledger.HasAuthority(m.final.Configuration, m.config.Self, m.getSigningKey(), kind) {
-		if err := m.config.CheckPaymentKey(m.final.Configuration); err != nil && kind != protocol.KindGovernance {
+	if !ledger.HasAuthority(v.final.Configuration, v.config.Self, v.getSigningKey(), kind) {
+		if err := v.config.CheckPaymentKey(v.final.Configuration); err != nil && kind != protocol.KindGovernance {
 			return err
 		}
-		return fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, kind, m.final.Configuration.Number)
+		return fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, kind, v.final.Configuration.Number)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 // batch is sent unchanged or not at all, and the machine retains it. RequestSync must follow.
 func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Authorizer) []Result {
 	head := m.config.Store.GetHead()
-	results, newIndexes, obstacle := m.classifyBatch(batch, head)
+	results, newIndexes, obstacle := m.ids.classifyBatch(batch, head)
 	if len(newIndexes) > 0 {
 		err := cmp.Or(m.checkBatch(batch, head, newIndexes, refusal), obstacle)
 		if err == nil {
@@ -38,12 +38,12 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 
 // storeBatch starts the attempts of batch at indexes, and sets their results.
 func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Result) {
-	m.appendItem(Item{batch: batch, indexes: indexes})
+	m.writes.appendItem(Item{batch: batch, indexes: indexes})
 	if slices.ContainsFunc(batch.Operations, isCharged) {
-		m.chargeAdmission(len(batch.Operations), len(batch.Encoded))
+		m.limiter.chargeAdmission(len(batch.Operations), len(batch.Encoded))
 	}
 	for _, index := range indexes {
-		added := m.addRecord(&record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.openGroup})
+		added := m.table.addRecord(&record{operation: &batch.Operations[index], batch: batch, sizeBytes: len(batch.Encoded) / len(indexes), group: m.writes.openGroup})
 		results[index] = Result{State: State{Operation: added.operation.GetAttempt()}, record: added, submitted: &batch.Operations[index]}
 	}
 }
@@ -51,40 +51,40 @@ func (m *Machine) storeBatch(batch *protocol.Batch, indexes []int, results []Res
 // classifyBatch resolves the repeats and the invalid operations of batch, and returns the
 // indexes of the new attempts. obstacle is set if sending batch could apply a resolved operation
 // against its result.
-func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (results []Result, newIndexes []int, obstacle error) {
-	network := m.config.Network
+func (c *idClassifier) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (results []Result, newIndexes []int, obstacle error) {
+	network := c.config.Network
 	// The final time is the lower bound: until then, a copy sent through another node can still apply.
-	minExpiryMs := m.getFinalTimeMs()
+	minExpiryMs := c.getFinalTimeMs()
 	maxExpiryMs := network.GetSlotTimeMs(batch.Reference.Slot) + network.Timing.MaxLifetimeMs
 	results = make([]Result, len(batch.Operations))
 	hasAuthority := submission.HasAuthorityAt(head.Configuration, batch, minExpiryMs)
 	firstAttempts := map[protocol.OperationID]*protocol.Operation{}
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
-		expiryErr := m.checkIDTime(head, operation.ID, maxExpiryMs)
+		expiryErr := c.checkIDTime(head, operation.ID, maxExpiryMs)
 		// An operation that has expired still needs its entry. In protocol version 3, only the debtor's node can write that.
-		if operation.ExpiresAtMs >= min(minExpiryMs, maxExpiryMs+1) || (!head.Configuration.IsVersion4() && batch.Member != m.config.Self) {
+		if operation.ExpiresAtMs >= min(minExpiryMs, maxExpiryMs+1) || (!head.Configuration.IsVersion4() && batch.Member != c.config.Self) {
 			expiryErr = cmp.Or(checkExpiry(operation.ExpiresAtMs, minExpiryMs, maxExpiryMs), expiryErr)
 		}
 		// A comparison of plaintexts would let any key confirm a guessed memo.
 		result, isAttempt, needsComparison := Result{}, true, true
-		if hasAuthority || !m.differsFromStored(operation) {
-			result, isAttempt = m.classifyRequest(operation, true)
+		if hasAuthority || !c.differsFromStored(operation) {
+			result, isAttempt = c.classifyRequest(operation, true)
 			needsComparison = errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
-			isAttempt = isAttempt || m.replacesBatch(batch, operation, result.record)
+			isAttempt = isAttempt || c.replacesBatch(batch, operation, result.record)
 		}
 		if needsComparison && !hasAuthority { // checkBatch admits a passed operation without authority, although its ID is used.
 			isAttempt, obstacle = true, cmp.Or(obstacle, describeMissingAuthority(batch, head))
 		}
 		if first := firstAttempts[operation.ID]; first != nil && isAttempt && hasAuthority {
-			result = Result{Err: m.compareContent(operation, first)}
+			result = Result{Err: c.compareContent(operation, first)}
 			isAttempt = result.Err == nil
 		}
 		if isAttempt && !head.Configuration.IsVersion4() && firstAttempts[operation.GetKey().ToggleExpiryMarker().ID] != nil {
 			result, isAttempt = Result{Err: fmt.Errorf("id %s: %w", operation.ID, ErrIDCollision)}, false
 		}
 		// The node signs such an operation itself, so the batch's reference does not matter.
-		isAdopted := operation.ExpiresAtMs < minExpiryMs && m.canSignExpiry(operation) && !m.hasPrematureID(operation, m.getLedgerTimes().maxExpiryMs)
+		isAdopted := operation.ExpiresAtMs < minExpiryMs && c.canSignExpiry(operation) && !c.hasPrematureID(operation, c.getLedgerTimes().maxExpiryMs)
 		switch {
 		case isAttempt && (expiryErr == nil || isAdopted):
 			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation
@@ -94,7 +94,7 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 			results[index] = result
 			// After the activation of protocol version 4, a replay of batch gives an expired operation an entry.
 			mayGetEntry := expiryErr == nil || (!head.Configuration.IsVersion4() && operation.ExpiresAtMs <= maxExpiryMs)
-			if mayGetEntry && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !m.isLedgerDuplicate(batch, operation) {
+			if mayGetEntry && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !c.isLedgerDuplicate(batch, operation) {
 				obstacle = fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
 				if errors.Is(result.Err, ErrUndetermined) {
 					obstacle = fmt.Errorf("operation %d of the batch: %w", index, result.Err)
@@ -106,18 +106,18 @@ func (m *Machine) classifyBatch(batch *protocol.Batch, head *ledger.Summary) (re
 }
 
 // differsFromStored reports whether the ID of operation has a known attempt with other bytes.
-func (m *Machine) differsFromStored(operation *protocol.Operation) bool {
-	stored, _, err := m.findAttempt(operation.GetKey())
+func (c *idClassifier) differsFromStored(operation *protocol.Operation) bool {
+	stored, _, err := c.findAttempt(operation.GetKey())
 	return err == nil && stored.Operation != nil && stored.Operation.Hash != operation.Hash
 }
 
 // isLedgerDuplicate reports whether execution would discard operation as a duplicate at any
 // time at which a replay of batch can give it an entry.
-func (m *Machine) isLedgerDuplicate(batch *protocol.Batch, operation *protocol.Operation) bool {
-	entries, err := m.readEntries(operation.GetKey())
+func (c *idClassifier) isLedgerDuplicate(batch *protocol.Batch, operation *protocol.Operation) bool {
+	entries, err := c.readEntries(operation.GetKey())
 	source := entries.GetDecidingEntry()
 	isAdmissible := operation.Kind == protocol.KindExpiryMarker || entries.Missing != nil || !entries.hasEnded(operation)
-	network := m.config.Network
+	network := c.config.Network
 	lastTimeMs := max(operation.ExpiresAtMs, ledger.GetLateDeadlineMs(network, batch.Reference))
 	return err == nil && !isAdmissible && lastTimeMs-network.GetSlotTimeMs(source.Slot) <= network.Timing.DuplicateWindowMs
 }
@@ -148,14 +148,14 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 		return describeMissingAuthority(batch, head)
 	case canExecute && !m.config.Store.HasChainBlock(batch.Reference):
 		return fmt.Errorf("%w: block %s of slot %d is not a final block within the maximum lifetime", ErrUnknownReference, batch.Reference.Block, batch.Reference.Slot)
-	case !hasPayment && int(m.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
+	case !hasPayment && int(m.table.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
 		return nil
 	}
 	var loadErr error
-	if m.addsBatchLoad(batch) {
-		loadErr = m.checkLoad()
+	if m.limiter.addsBatchLoad(batch) {
+		loadErr = m.limiter.checkLoad()
 	}
-	return cmp.Or(loadErr, m.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.checkBatchQuota(batch))
+	return cmp.Or(loadErr, m.limiter.checkCapacity(len(batch.Operations), len(batch.Encoded)), m.limiter.checkBatchQuota(batch))
 }
 
 func describeMissingAuthority(batch *protocol.Batch, head *ledger.Summary) error {

@@ -73,18 +73,18 @@ func visitEntries(diff *ledger.Diff, isSelected func(protocol.MemberIndex) bool,
 
 // addTentativeState returns result with the state of key in chain, if it has a later one there. A
 // pending operation stays pending while other content holds its ID tentatively.
-func (m *Machine) addTentativeState(chain *[]*ledger.Diff, key protocol.OperationKey, result Result) Result {
+func (c *idClassifier) addTentativeState(chain *[]*ledger.Diff, key protocol.OperationKey, result Result) Result {
 	if chain == nil {
 		return result
 	}
-	m.tentative.setChain(*chain)
-	entry, isFound := m.tentative.findEntry(key)
+	c.tentative.setChain(*chain)
+	entry, isFound := c.tentative.findEntry(key)
 	switch {
 	case !isFound:
 	// The chain can still hold an entry that is committed.
 	case result.HasPosition() && entry.Position <= result.Position:
 	case result.Operation != nil && !isEndedBy(result.Operation, entry):
-	case result.record != nil && m.compareContent(result.Operation, entry.Operation) != nil:
+	case result.record != nil && c.compareContent(result.Operation, entry.Operation) != nil:
 	default:
 		result.State = NewFinalState(entry)
 		result.Status = StatusTentative

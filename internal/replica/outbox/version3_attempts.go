@@ -33,7 +33,7 @@ func (m *Machine) checkUnattributed() {
 		return
 	}
 	maxVersion3ExpiryMs := m.final.GetMaxVersion3ExpiryMs(m.config.Network)
-	for _, pending := range m.records {
+	for _, pending := range m.table.records {
 		if pending.batch == nil && ledger.MayBeUnattributed(pending.operation, maxVersion3ExpiryMs) && !m.isPassed(pending.operation) {
 			return
 		}

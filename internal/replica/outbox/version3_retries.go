@@ -42,91 +42,91 @@ type announcements struct {
 }
 
 // SetFirstAnnouncementTime reports that the node may lack the announcements before timeMs.
-func (m *Machine) SetFirstAnnouncementTime(timeMs int64) { m.announced.firstTimeMs = timeMs }
+func (m *Machine) SetFirstAnnouncementTime(timeMs int64) { m.ids.announced.firstTimeMs = timeMs }
 
 // AddAnnouncements reports attempts that another node of the member has stored. It returns the new ones, and how many exceeded maxAnnouncementCount.
 func (m *Machine) AddAnnouncements(list []Announcement) (newList []Announcement, droppedCount int) {
-	if m.announced.byID == nil {
-		m.announced.byID = map[protocol.OperationID]Announcement{}
+	if m.ids.announced.byID == nil {
+		m.ids.announced.byID = map[protocol.OperationID]Announcement{}
 	}
 	maxExpiryMs := m.config.GetTime().UnixMilli() + m.config.Network.Timing.MaxLifetimeMs
 	for _, added := range list {
 		added.ExpiresAtMs = min(added.ExpiresAtMs, maxExpiryMs)
-		switch known, isKnown := m.announced.byID[added.ID]; {
-		case !isKnown && len(m.announced.byID) >= maxAnnouncementCount:
+		switch known, isKnown := m.ids.announced.byID[added.ID]; {
+		case !isKnown && len(m.ids.announced.byID) >= maxAnnouncementCount:
 			droppedCount++
 		case added.Predecessor > known.Predecessor || (added.Predecessor == known.Predecessor && added.ExpiresAtMs > known.ExpiresAtMs):
-			m.announced.byID[added.ID], newList = added, append(newList, added)
+			m.ids.announced.byID[added.ID], newList = added, append(newList, added)
 		}
 	}
 	return newList, droppedCount
 }
 
 // isAnnounced reports whether another node has an attempt of key that follows latest and can still execute.
-func (m *Machine) isAnnounced(key protocol.OperationKey, latest protocol.Predecessor) bool {
-	announced, isKnown := m.announced.byID[key.ID]
-	return isKnown && key.Member == m.config.Self && announced.Predecessor >= latest && announced.ExpiresAtMs >= m.getFinalTimeMs() && !m.isRemoved(key.Member)
+func (c *idClassifier) isAnnounced(key protocol.OperationKey, latest protocol.Predecessor) bool {
+	announced, isKnown := c.announced.byID[key.ID]
+	return isKnown && key.Member == c.config.Self && announced.Predecessor >= latest && announced.ExpiresAtMs >= c.getFinalTimeMs() && !c.isRemoved(key.Member)
 }
 
-func (m *Machine) pruneAnnouncements() {
-	if finalTimeMs := m.getFinalTimeMs(); finalTimeMs >= m.announced.prunedAtMs+announcementPruningIntervalMs {
-		m.announced.prunedAtMs = finalTimeMs
-		maps.DeleteFunc(m.announced.byID, func(_ protocol.OperationID, announced Announcement) bool { return announced.ExpiresAtMs < finalTimeMs })
+func (c *idClassifier) pruneAnnouncements() {
+	if finalTimeMs := c.getFinalTimeMs(); finalTimeMs >= c.announced.prunedAtMs+announcementPruningIntervalMs {
+		c.announced.prunedAtMs = finalTimeMs
+		maps.DeleteFunc(c.announced.byID, func(_ protocol.OperationID, announced Announcement) bool { return announced.ExpiresAtMs < finalTimeMs })
 	}
 }
 
 // isRetriable reports whether protocol version 3 admits an attempt after state.
-func (m *Machine) isRetriable(state State) bool {
+func (c *idClassifier) isRetriable(state State) bool {
 	if state.Status != StatusRejected {
 		return state.Status == StatusExpired && !state.HasPosition()
 	}
-	head := m.config.Store.GetHead()
+	head := c.config.Store.GetHead()
 	return ledger.Entry{Operation: state.Operation, Outcome: state.Outcome}.IsRetriable() && head.Configuration.IsVersion2() &&
-		(head.Records.IsRetriable(state.Position) || state.Slot < head.GetWindowStart(m.config.Network.Timing))
+		(head.Records.IsRetriable(state.Position) || state.Slot < head.GetWindowStart(c.config.Network.Timing))
 }
 
-func (m *Machine) hasOtherNodes(member protocol.MemberIndex) bool {
-	return member == m.config.Self && !m.isRemoved(member) && len(m.final.Configuration.ListIdentityKeys(member)) > 1
+func (v *ledgerView) hasOtherNodes(member protocol.MemberIndex) bool {
+	return member == v.config.Self && !v.isRemoved(member) && len(v.final.Configuration.ListIdentityKeys(member)) > 1
 }
 
-func (m *Machine) measureAge(slot protocol.Slot) time.Duration {
-	return m.config.GetTime().Sub(m.config.Network.GetSlotTime(slot))
+func (c *idClassifier) measureAge(slot protocol.Slot) time.Duration {
+	return c.config.GetTime().Sub(c.config.Network.GetSlotTime(slot))
 }
 
 // mayMissRetry reports whether another node may have acknowledged a retry, unknown to this one, of an outcome of member at slot.
-func (m *Machine) mayMissRetry(member protocol.MemberIndex, slot protocol.Slot) bool {
-	network, firstTimeMs := m.config.Network, m.announced.firstTimeMs
-	mayLackAnnouncement := network.GetSlotTimeMs(slot) < firstTimeMs && m.getFinalTimeMs() <= firstTimeMs+network.Timing.MaxLifetimeMs
-	return !m.isCurrent(member) || (m.hasOtherNodes(member) && (mayLackAnnouncement || m.measureAge(max(slot, m.final.Checkpoint.Slot)) > maxUnannouncedAge))
+func (c *idClassifier) mayMissRetry(member protocol.MemberIndex, slot protocol.Slot) bool {
+	network, firstTimeMs := c.config.Network, c.announced.firstTimeMs
+	mayLackAnnouncement := network.GetSlotTimeMs(slot) < firstTimeMs && c.getFinalTimeMs() <= firstTimeMs+network.Timing.MaxLifetimeMs
+	return !c.isCurrent(member) || (c.hasOtherNodes(member) && (mayLackAnnouncement || c.measureAge(max(slot, c.final.Checkpoint.Slot)) > maxUnannouncedAge))
 }
 
 // checkVersion3Report fails if a node of release 0.3.0 can contradict state, which may be empty.
-func (m *Machine) checkVersion3Report(state State, entries *idEntries) error {
+func (c *idClassifier) checkVersion3Report(state State, entries *idEntries) error {
 	if entries.IsPermanent {
 		return nil
 	}
-	key, isRetriable := entries.Key, m.isRetriable(state)
+	key, isRetriable := entries.Key, c.isRetriable(state)
 	switch {
-	case isRetriable && m.mayMissRetry(key.Member, state.Slot):
+	case isRetriable && c.mayMissRetry(key.Member, state.Slot):
 		return ErrNotCurrent
 	case isRetriable || state.Operation == nil:
-		if m.isAnnounced(key, max(entries.Entry.ConvertToPredecessor(), entries.getLastMarker())) {
+		if c.isAnnounced(key, max(entries.Entry.ConvertToPredecessor(), entries.getLastMarker())) {
 			return ErrAnnounced
 		}
 	case state.Status == StatusRejected || state.Operation.GetPredecessor() == protocol.NoPredecessor || !needsMarker(state.Operation.Kind):
-	case m.hasOtherNodes(key.Member) && (!state.Status.IsTerminal() || m.measureAge(state.Slot) < minRetryAge):
+	case c.hasOtherNodes(key.Member) && (!state.Status.IsTerminal() || c.measureAge(state.Slot) < minRetryAge):
 		return ErrAnnounced // This node announces nothing, so another one may still report the earlier outcome.
 	}
 	return nil
 }
 
 // checkVersion3Resolution is checkVersion3Report for the requests that waited until resolved ended with state.
-func (m *Machine) checkVersion3Resolution(resolved *record, state State) error {
+func (c *idClassifier) checkVersion3Resolution(resolved *record, state State) error {
 	switch {
-	case state.IsPermanent || !m.isRetriable(state):
-	case resolved.isRepeatedWhileBehind && m.mayMissRetry(state.Operation.Member, state.Slot): // That repeat may follow a paid retry.
+	case state.IsPermanent || !c.isRetriable(state):
+	case resolved.isRepeatedWhileBehind && c.mayMissRetry(state.Operation.Member, state.Slot): // That repeat may follow a paid retry.
 		return ErrNotCurrent
-	case m.isAnnounced(state.Operation.GetKey(), max(state.Marker, protocol.NewPredecessor(state.Position))):
+	case c.isAnnounced(state.Operation.GetKey(), max(state.Marker, protocol.NewPredecessor(state.Position))):
 		return ErrAnnounced
 	}
 	return nil
