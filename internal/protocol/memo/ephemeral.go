@@ -29,11 +29,16 @@ func generateKey() (key Key) {
 	return key
 }
 
-func newSealer(genesisHash protocol.Hash, seed Key) *Sealer {
+func newPrivateKey(seed Key) *ecdh.PrivateKey {
 	privateKey, err := ecdh.X25519().NewPrivateKey(seed[:])
 	if err != nil {
 		panic(err) // Any 32 bytes are an X25519 key.
 	}
+	return privateKey
+}
+
+func newSealer(genesisHash protocol.Hash, seed Key) *Sealer {
+	privateKey := newPrivateKey(seed)
 	return &Sealer{genesisHash: genesisHash, privateKey: privateKey, publicKey: getPublicKey(privateKey)}
 }
 
@@ -118,6 +123,10 @@ func agreeOnSecret(privateKey *ecdh.PrivateKey, peerKey protocol.PublicKey) (Key
 	if err != nil {
 		return Key{}, fmt.Errorf("memo key %s: %w", peerKey, err)
 	}
+	return deriveSecret(point)
+}
+
+func deriveSecret(point []byte) (Key, error) {
 	secret, err := hkdf.Key(sha256.New, point, nil, "lindqvist/memo", len(Key{}))
 	if err != nil {
 		return Key{}, fmt.Errorf("derive memo secret: %w", err)

@@ -1,6 +1,7 @@
 package memo
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -88,7 +89,7 @@ func (k *Keyring) sealInFormat(format byte, operation *protocol.Operation, plain
 	key := binding.deriveMemoKey(secret, salt)
 	commitment, keyMaterial := binding.deriveValue(purposeCommitment, key, digest), salt
 	if format == formatVerifiablePairwise {
-		keyMaterial, err = binding.deriveSealer(key, commitment).buildVerifiableMaterial(&binding, salt, creditorKeys[binding.creditorGeneration], commitment, key)
+		keyMaterial, err = binding.deriveEphemeralKey(key, commitment).buildVerifiableMaterial(&binding, salt, creditorKeys[binding.creditorGeneration], commitment, key)
 	}
 	return binding.buildEnvelope(key, commitment, keyMaterial, plaintext), err
 }
@@ -119,11 +120,14 @@ func (k *Keyring) HasPrefix(operation *protocol.Operation, prefix string) bool {
 	if err != nil || len(parsed.ciphertext) < len(prefix) {
 		return false
 	}
-	key, err := k.recoverKey(&parsed)
+	key, plaintext, err := k.recoverKey(&parsed)
+	if plaintext != nil {
+		return bytes.HasPrefix(plaintext, []byte(prefix))
+	}
 	if err != nil || !strings.HasPrefix(prefix, string(decryptFirstBlock(key, parsed.ciphertext[:len(prefix)]))) {
 		return false
 	}
-	plaintext := make([]byte, len(prefix))
+	plaintext = make([]byte, len(prefix))
 	applyKeyStream(key, plaintext, parsed.ciphertext[:len(prefix)])
 	return string(plaintext) == prefix
 }
@@ -177,21 +181,24 @@ func (k *Keyring) openEnvelope(operation *protocol.Operation) (Key, []byte, erro
 	if err != nil {
 		return Key{}, nil, err
 	}
-	key, err := k.recoverKey(&parsed)
+	key, plaintext, err := k.recoverKey(&parsed)
 	if err != nil {
 		return Key{}, nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	plaintext, err := parsed.decryptWithKey(key)
+	if plaintext == nil {
+		plaintext, err = parsed.decryptWithKey(key)
+	}
 	if err != nil {
 		return Key{}, nil, err
 	}
 	return key, plaintext, nil
 }
 
-func (k *Keyring) recoverKey(parsed *envelope) (Key, error) {
+// recoverKey also returns the plaintext if it had to decrypt that to select the key.
+func (k *Keyring) recoverKey(parsed *envelope) (_ Key, plaintext []byte, _ error) {
 	debtorKeys, creditorKeys := k.getMemberKeys(parsed.debtor), k.getMemberKeys(parsed.creditor)
 	if int(parsed.debtorGeneration) >= len(debtorKeys) || int(parsed.creditorGeneration) >= len(creditorKeys) {
-		return Key{}, fmt.Errorf("key generations %d and %d are not both on the ledger", parsed.debtorGeneration, parsed.creditorGeneration)
+		return Key{}, nil, fmt.Errorf("key generations %d and %d are not both on the ledger", parsed.debtorGeneration, parsed.creditorGeneration)
 	}
 	ownKey, peerKey := debtorKeys[parsed.debtorGeneration], creditorKeys[parsed.creditorGeneration]
 	isDebtor := parsed.debtor == k.self && (parsed.creditor != k.self || k.privateKeys[ownKey] != nil)
@@ -201,22 +208,24 @@ func (k *Keyring) recoverKey(parsed *envelope) (Key, error) {
 	privateKey := k.privateKeys[ownKey]
 	switch {
 	case privateKey == nil:
-		return Key{}, fmt.Errorf("the keyring lacks the private key of %s", ownKey)
+		return Key{}, nil, fmt.Errorf("the keyring lacks the private key of %s", ownKey)
 	case parsed.format == formatEphemeral || parsed.format == formatVerifiableEphemeral:
-		return parsed.unwrapKey(&k.secrets, privateKey, isDebtor)
+		key, err := parsed.unwrapKey(&k.secrets, privateKey, isDebtor)
+		return key, nil, err
 	}
 	secret, err := k.secrets.getSecret(keyPair{privateKey, peerKey})
 	if parsed.format == formatPairwise {
-		return parsed.deriveMemoKey(secret, parsed.keyMaterial), err
+		return parsed.deriveMemoKey(secret, parsed.keyMaterial), nil, err
 	}
 	// The salt spares a key agreement, but a receipt proves only the wrapped key.
 	key := parsed.deriveMemoKey(secret, parsed.getDebtorPart())
 	if isDebtor {
-		return key, err
-	} else if _, saltErr := parsed.decryptWithKey(key); err == nil && saltErr == nil {
-		return key, nil
+		return key, nil, err
+	} else if plaintext, saltErr := parsed.decryptWithKey(key); err == nil && saltErr == nil {
+		return key, plaintext, nil
 	}
-	return parsed.unwrapKey(&k.secrets, privateKey, false)
+	key, err = parsed.unwrapKey(&k.secrets, privateKey, false)
+	return key, nil, err
 }
 
 // getMemberKeys returns every generation of a member's public key, or nil for an unknown member.

@@ -20,7 +20,7 @@ import (
 // creditorPartSizeBytes covers the creditor's wrapped key and public key.
 const creditorPartSizeBytes = 2 * len(Key{})
 
-// A verifiable envelope takes 60 times as long to seal as another, which would saturate a core at 9,000 memos per
+// A verifiable envelope takes 20 times as long to seal as another, which would saturate a core at 30,000 memos per
 // second. A sender uses the other formats beyond these limits. See journal/bug-receipt-proves-unreadable-memo.md.
 const (
 	maxVerifiableRatePerSecond = 500
@@ -50,23 +50,29 @@ func sealVerifiableWithKey(genesisHash protocol.Hash, operation *protocol.Operat
 		return nil, err
 	}
 	commitment := binding.deriveValue(purposeCommitment, key, sha256.Sum256(plaintext))
-	sealer := binding.deriveSealer(key, commitment)
-	debtorPart, err := sealer.wrapKey(&binding, debtorKeys[binding.debtorGeneration], commitment, key)
+	ephemeralKey := binding.deriveEphemeralKey(key, commitment)
+	debtorPart, err := ephemeralKey.wrapKey(&binding, debtorKeys[binding.debtorGeneration], commitment, key)
 	if err != nil {
 		return nil, err
 	}
-	keyMaterial, err := sealer.buildVerifiableMaterial(&binding, debtorPart[:], creditorKeys[binding.creditorGeneration], commitment, key)
+	keyMaterial, err := ephemeralKey.buildVerifiableMaterial(&binding, debtorPart[:], creditorKeys[binding.creditorGeneration], commitment, key)
 	return binding.buildEnvelope(key, commitment, keyMaterial, plaintext), err
 }
 
-// deriveSealer returns the sealer of the one memo with key.
-func (c *memoContext) deriveSealer(key, commitment Key) *Sealer {
-	return newSealer(c.genesisHash, c.deriveValue(purposeEphemeralKey, key, commitment))
+// deriveEphemeralKey returns the ephemeral key of the one memo with key.
+func (c *memoContext) deriveEphemeralKey(key, commitment Key) *singleUseKey {
+	return newSingleUseKey(c.deriveValue(purposeEphemeralKey, key, commitment))
 }
 
-func (s *Sealer) buildVerifiableMaterial(binding *memoContext, debtorPart []byte, creditorKey protocol.PublicKey, commitment, key Key) ([]byte, error) {
-	wrapped, err := s.wrapKey(binding, creditorKey, commitment, key)
-	return slices.Concat(s.publicKey[:], debtorPart, wrapped[:], creditorKey[:]), err
+func (k *singleUseKey) wrapKey(binding *memoContext, recipientKey protocol.PublicKey, commitment, key Key) (Key, error) {
+	secret, err := k.agreeOnSecret(recipientKey)
+	return binding.maskKey(secret, commitment, key), err
+}
+
+func (k *singleUseKey) buildVerifiableMaterial(binding *memoContext, debtorPart []byte, creditorKey protocol.PublicKey, commitment, key Key) ([]byte, error) {
+	wrapped, err := k.wrapKey(binding, creditorKey, commitment, key)
+	publicKey := k.computePublicKey()
+	return slices.Concat(publicKey[:], debtorPart, wrapped[:], creditorKey[:]), err
 }
 
 // getDebtorPart returns the salt or the debtor's wrapped key of a verifiable envelope.
@@ -93,6 +99,6 @@ func IsWrappedForCreditor(genesisHash protocol.Hash, operation *protocol.Operati
 		return false
 	}
 	commitment := Key(parsed.commitment)
-	expected, err := parsed.deriveSealer(key, commitment).buildVerifiableMaterial(&parsed.memoContext, parsed.getDebtorPart(), parsed.getCreditorKey(), commitment, key)
+	expected, err := parsed.deriveEphemeralKey(key, commitment).buildVerifiableMaterial(&parsed.memoContext, parsed.getDebtorPart(), parsed.getCreditorKey(), commitment, key)
 	return err == nil && bytes.Equal(expected, parsed.keyMaterial)
 }
