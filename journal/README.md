@@ -30,6 +30,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Peer transport](transport.md)
 - [Datagrams with parity on long paths](datagrams.md)
 - [The rate of datagrams](datagram-rate-control.md)
+- [Measuring the uplink with packet trains](uplink-trains.md)
 - [Capabilities, idle connections and DNS in the peer handshake](peer-handshake.md)
 - [Block broadcast](broadcast.md)
 - [Getting every block to every signer](block-availability.md)

@@ -78,3 +78,7 @@ With it, attacks with 2 MiB blocks took 12 to 23 s on average. **Lying nodes hav
 - A step of every one-way delay by 0.7 s gave 13.5, 14.0 and 15.5 s once, without refusals. Round trips are the minimum of six samples, so batches miss their slots for some seconds.
 - Links of a third that fail every other second cost the other nodes at most 5.9 s. When all links fail for 4 s in every 10 s, transfers take up to 19 s: each failure
   outlasts the reply timeout through TCP's backoff, and the new connections need 2 s more.
+
+## With datagrams
+
+[Datagrams](uplink-trains.md#results) fixed it wherever UDP passes. The rest is the known issue `blocked-udp-with-loss`, which has the same reproducer.

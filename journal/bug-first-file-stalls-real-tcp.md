@@ -24,3 +24,5 @@ slow start and publish no window, so they are unchanged, and faster than real TC
 
 **What is left.** With 1% loss from the start of the request, it took 10.5, 10.6, 11.4, 12.6 and 13.9 s, and the others at most 8.9 s. Losses slow the growth of the windows. The script now
 shows this case by default.
+
+**Fixed later by [datagrams](uplink-trains.md#results):** 10 MB take 4.4 s with 25 producers and 1% loss. The scenario `first-file` replaces the reproducer.

@@ -2,4 +2,17 @@
 
 **Found by** an independent tester (a model), testing real TCP and the core.
 
-**Open, with no test, and no fix was tried.** [One entry](bug-crashed-third-with-real-loss.md) has the figures and causes of the step in the delay and of the healed split, and [another](core-leads.md) those of the node with one link.
+**Open, with no test.** [One entry](bug-crashed-third-with-real-loss.md) has the figures and causes of the step in the delay and of the healed split, and [another](core-leads.md) those of the node with one link.
+
+## With datagrams
+
+10 nodes at 1,000/s on two cores, with `bench --packets` and a `degrade` of all nodes by `delay_ms` 700. One run each.
+
+| Build | Median rate of a path afterwards, Mbit/s | p99; slowest, s |
+|---|---|---|
+| Datagrams | 35 | 8.7 in the worst 10 s; 9.6 |
+| A constant delay of an idle path counts as its route after 3 s | 200 | 12.3; 13.8 |
+| Near paths whose round trip exceeds 300 ms use datagrams too; with shard repair | 200 | 8.7; 12.5 |
+
+The rates were thus not the cause at this load. From 8 s after the step on, the median message is under 10 ms later than its path, but a block takes 4 to 6 s to become final.
+Before that, batches miss their slots, because a round trip is the minimum of six probes. After a split on `harsh`, the connections and the first checkpoint took 2.4 s, and a new block was final after 4.0 s.

@@ -50,6 +50,6 @@ So the final controller starts at 250 Mbit/s, and yields to a queue that exceeds
 - Twenty senders that saturate one downlink leave a CUBIC flow 7 to 10 of 200 Mbit/s, about one share in 21. Only the receiver could give it more.
 - The first bursts overflow a slow link: at 20 Mbit/s and 600 ms, saturated senders lose half of their bytes in the first 10 s.
 - Behind a buffer of 2 s that CUBIC keeps full, an earlier version got under 1 Mbit/s. Such a round trip is unsupported.
-- A Byzantine peer can hide a queue from the aggregate controller. The path controllers then work alone.
+- A Byzantine peer can hide a queue from the aggregate controller, unless that [lasts for a second](uplink-trains.md#what-failed).
 - The replay window limits one path to about 90 Mbit/s at a round trip of 600 ms.
 - The CUBIC neighbor is a model. No real CUBIC or BBR flow has run beside this controller.

@@ -1,7 +1,7 @@
 # Datagrams with parity on long paths
 
-**Decision.** Far peers can exchange votes, blocks, shards and batches over UDP. `peer.datagrams` is **off by default**: datagrams are
-far better than TCP under loss, but worse on overloaded links. Make them the default once the last two rows of [Full links](#full-links) are no worse.
+**Decision.** Far peers can exchange votes, blocks, shards and batches over UDP. `peer.datagrams` is on by default. It was off at first, because datagrams were
+worse than TCP on [full links](#full-links), until nodes [measured their uplink with them](uplink-trains.md).
 [Their rate control](datagram-rate-control.md) has its own entry.
 
 ## The problem

@@ -90,6 +90,17 @@ In `first-file`, the last row was in a block after about 4.5 s, and finality the
 - **Messages of half the size** for a first file gave 8.1 s.
 - **Shards for small regions from 60 ms on** changed three simulated attacks by +0.6, +0.6 and -0.9 s, and cost 1.6 times the bytes.
 
+## The largest member's backlog
+
+A later trace of `link-overload` (15 nodes, 4,000/s on 25 Mbit/s) showed that the whole tail, up to 39 s, was the largest member's. Its batches needed up to 16 attempts.
+
+- Equal shares order batches by size. A block of 140 KB has room for few, so the largest came last in every block. Half of such a block now goes to the oldest
+  references. All of it would let a sender with false references take every block.
+- The admission limit lasted only while blocks showed a backlog, and omitted batches are in no block. It lapsed every few seconds, and the member admitted its full rate
+  again. It now lasts while producers report full links, and for up to 8 s more while own batches wait. A wait above 2 s also lowers the member's share.
+
+These were measured only together with [packet trains](uplink-trains.md), which ended the first two limits below for nodes with datagrams.
+
 ## What is left
 
 - The first burst on an unmeasured link overflows it, and TCP starts cold. Both make the lead-in slow.

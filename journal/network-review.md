@@ -46,3 +46,7 @@ Single runs with datagrams, 4 or 5 nodes and 1% loss had no violation: `harsh-by
 - Three Byzantine peers can fill the shared memory, and so move messages above a session's share to TCP.
 - In `key-rotation` on `harsh`, rotating nodes briefly reported that they were cut off, and refused 40 of 19,936 transfers in three rotations.
   One rotation over TCP had no refusal.
+
+The first two were [fixed later](uplink-trains.md#what-failed), the second as [part of another bug](bug-network-change-is-slow.md). The last was no matter of datagrams:
+new connections take three round trips, or 1.8 s, and a node reported that it was cut off after 1.2 s. A peer now counts as heard for four round trips plus 2 s after
+an epoch has closed its connections. With 5 nodes, 68 refusals became none. The slowest transfer took 10.5 s.

@@ -34,3 +34,13 @@ only while nothing is repeated, and two such runs at once on 32 cores gave twice
 measure 200 to 600 Mbit/s on a link of 1,000. The report therefore states whether a run was valid. A run close to that limit, 30 ms, is doubtful too.
 
 Dividing the rate and the links by four keeps every upload time, and gave the same latencies within 0.4 s. Votes then take a larger share of the link.
+
+## Segmentation offload
+
+`max-size` sends 7 Gbit/s, and its refusals were the forwarder's. It now takes and delivers runs of packets in one system call, as a network card does.
+It still applies loss and queues to each packet, and ends a run at a loss or after 0.4 ms. One run each, as p50/p99 in seconds:
+
+| `max-size` | A system call per packet | Offload |
+|---|---|---|
+| 15 nodes, 4,000/s, 8 cores | 21.6/28.1; packets 42 ms late | 1.47/2.38; 11 ms |
+| 25 nodes, 8,000/s, 32 cores; the second also has a better order of shards | 5.0/8.8 with refusals; 36 ms | 1.36/2.31; 4 ms |

@@ -81,6 +81,7 @@ class PacketNetwork:
         subprocess.run(["ip", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
         rules = ["add table ip peers"] + [f"add chain ip peers {hook} {{ type nat hook {hook} priority -100; }}" for hook in ("output", "prerouting", "postrouting")]
         rules.append("add chain ip peers reuse { type filter hook postrouting priority 200; }")
+        rules.append("add rule ip peers reuse meta l4proto udp drop")  # Datagrams would bypass the forwarder.
         for index, port in enumerate(ports):
             # A reused source port would inherit the connection tracking entry, and so the address, of another node.
             rules.append(f"add rule ip peers reuse tcp flags == syn meta skgid {BASE_GID + index} ip daddr 10.1.0.0/24 ip saddr != 10.0.0.{index + 1} drop")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Without BBR, with 3 of 10 nodes crashed and 2% of the packets between regions lost on real TCP, 420 transfers/s of 2 KB take over 12 s.
+"""Without UDP and BBR, with 3 of 10 nodes crashed and 2% of the packets between regions lost on real TCP, 420 transfers/s of 2 KB take over 12 s.
 
 Needs root, nft, ip and unshare, and go for the faster forwarder. The control has the same crash and load without the loss.
 --bbr lets the nodes select BBR, with which the promise holds. --loss-percent N changes the loss.
