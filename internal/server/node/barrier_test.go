@@ -14,9 +14,10 @@ import (
 func TestBarrierWithoutANoteAllowsForTheClockTolerance(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	cluster := startFixtureCluster(t, protocoltest.NewVersion3Fixture(4, 4, 4), nil)
+	cluster := startFixtureCluster(t, protocoltest.NewVersion3Fixture(testSignerCount+1, testSignerCount, testSignerCount), nil)
 	cluster.waitUntilReady()
 	for range 3 {
+		cluster.requireTransfersAtTheTrueTime() // An idle network's checkpoints are further apart than the tolerance.
 		signersTime := time.Now().Add(clock.Tolerance)
 		checkpoint, err := cluster.nodes[0].PassBarrier(t.Context())
 		require.NoError(t, err)
