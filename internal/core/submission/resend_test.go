@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 func TestBusyRouterCopiesResendsUnlessAnOverloadIsConfirmed(t *testing.T) {
@@ -57,4 +58,15 @@ func TestRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testing.T) {
 		}
 		require.Equal(t, cited == "a sibling", len(h.router.Advance(h.network.GetSlotTime(lastSlot))) > 0, "later blocks cite %s", cited)
 	}
+}
+
+func TestBypassedBatchDoesNotReturnToItsNearProducer(t *testing.T) {
+	h := newHarnessFrom(protocoltest.NewFixture(60, 5, 5).Genesis)
+	h.router.config.Peers, h.faults[0] = nearFaultyPeers{h}, faultPrivate
+	operations := make([]protocol.Operation, 200)
+	for index := range operations {
+		operations[index] = h.newTransfer(routingMember, 2000)
+	}
+	h.router.AddRows(operations, nil)
+	require.EqualValues(t, 1, requireDrained(t, h).BypassedBatchCount)
 }
