@@ -172,3 +172,13 @@ func TestOrderingAcceptsBlocksAboveTheBaseSizeLimit(t *testing.T) {
 		t.Errorf("displaced blocks: %+v, expected some blocks to keep their position", actual)
 	}
 }
+
+func TestCitationAttacksKeepThePromisedLatency(t *testing.T) {
+	testtier.RequireFull(t)
+	for _, name := range byzantine.CitationAttacks {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithinPromisedLatency(t, newScenarioConfig(t, Scenario{Name: "byzantine", Behaviors: []string{name}, Duration: 15 * time.Second}, protocol.LatestVersion))
+		})
+	}
+}
