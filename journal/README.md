@@ -22,6 +22,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Merge depth, pruning and parent selection](merge-depth-and-pruning.md)
 - [A margin above the merge root](merge-margin.md)
 - [Block limits](block-limits.md)
+- [The base block limit of version 4](base-block-limit.md)
 - [The node's clock](node-clock.md)
 - [One replica for the node and the simulator](replica.md)
 
@@ -37,6 +38,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Catching up](catch-up.md)
 - [Slow links and gray nodes](slow-links.md)
 - [The collapse on full links](full-links.md)
+- [Shard repair](shard-repair.md)
+- [The router without reports](router-without-reports.md)
 - [Review of the uplink's pacer and of the datagrams](network-review.md)
 - [The backlog of a split](split-backlog.md)
 

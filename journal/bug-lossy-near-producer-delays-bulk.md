@@ -9,4 +9,10 @@
 
 **Attempt.** A `maxAvoidanceDelay` of 4 s gave 15.5 and 10.8 s.
 
+**With datagrams,** the slowest request takes 1.8, 2.0 and 2.6 s, and with the complete cut 2.0, 2.3 and 2.3 s. The bug remains on TCP alone.
+
+**Second attempt.** A bypassed batch returned to the same near producer, because the slow start put all others beyond `maxAvoidanceDelay`. Its resends now skip that producer,
+which in the router's harness gives 4.8 instead of 8.6 s (`TestBypassedBatchDoesNotReturnToItsNearProducer`). On real TCP it gained nothing measurable: 8.0, 9.4 and 12.9 s,
+against 8.7 to 13.9 s in six runs without it. So that was not the main cause.
+
 **Test.** `TestKnownIssuesStillShow/lossy-near-producer-delays-bulk`.

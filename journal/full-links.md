@@ -105,5 +105,5 @@ These were measured only together with [packet trains](uplink-trains.md), which 
 
 - The first burst on an unmeasured link overflows it, and TCP starts cold. Both make the lead-in slow.
 - A buffer below 30 ms shows no queue, so TCP is not paced behind it. Nor is a node that sends large messages to under a third of its peers.
-- A Byzantine third and one honest producer with a full link can together report saturation. Nodes then refuse if the latency also exceeds about 4 s.
+- A Byzantine third and one honest producer with a full link can together report saturation. Nodes then refuse if the latency also exceeds about 4 s. That was [fixed later](router-without-reports.md#reports-of-full-links).
 - A router takes its own link for those of the network when it decides that links are tight.

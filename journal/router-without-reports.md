@@ -9,6 +9,9 @@ so it must rely on what it sees itself.
 **What failed.** Four copies were exempt from the rule that skips the nearer half of the producers. Once every resend had four,
 `TestResendPassesOverNearFaultyProducers` failed: 16 near producers with private blocks got all copies for 12 s. Half of the copies now skip the nearer half.
 
+Removing the reports from the router before removing the quarantine was a mistake. Routers then sent batches to falsely quarantined honest producers, and
+`false-region-voting` on 20 nodes took 15 to 17 s.
+
 ## Reports of full links
 
 A Byzantine third and one honest producer with a full link made every router assume saturation, and then refuse transfers at a latency of about 4 s.

@@ -10,6 +10,7 @@ Needs root, nft, ip, unshare and go. LINDQVIST_SOURCE is a checkout, LINDQVIST_B
 import datetime
 import json
 import os
+import re
 import signal
 import sys
 import time
@@ -43,7 +44,9 @@ with start_devnet(NODE_COUNT, "--producers", PRODUCER_COUNT, is_lab=True) as dev
     network, conditions_file = PacketNetwork(devnet, get_option("--profile", "harsh")), devnet.directory / "attack.json"
     write_conditions(conditions_file)
     for index, node in enumerate(devnet.nodes):
-        arguments = ["node", "--config", str(devnet.get_path(index, "node.toml"))]
+        config_path = devnet.get_path(index, "node.toml")
+        config_path.write_text(re.sub(r"(?m)^datagrams.*$", "", config_path.read_text()).replace("[peer]", "[peer]\ndatagrams = false", 1))
+        arguments = ["node", "--config", str(config_path)]
         is_byzantine = FAULT == "censor" and index == FAULTY_NODE
         node["command"] = [get_binary("lindqvist-lab"), *arguments, "--conditions", str(conditions_file)] if is_byzantine else [get_binary(), *arguments]
     require(network.restart_nodes(), "the nodes are not ready")
