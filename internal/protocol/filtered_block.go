@@ -69,16 +69,24 @@ func DecodeFilteredBlock(data []byte) (*Block, error) { return codec.Decode(data
 // ReadFilteredBlock is ReadBlock for a block that may be filtered. A few bytes can state a core of MaxBodySizeBytes, so verify
 // the header of an untrusted block first, and call DecodeFilteredBody.
 func ReadFilteredBlock(reader *codec.Reader) *Block {
-	if lookahead := *reader; lookahead.ReadUint("marker") != filteredBlockMarker {
+	if !ReadFilteredMarker(reader) {
 		return ReadBlock(reader)
 	}
-	reader.ReadUint("marker")
 	header := ReadHeader(reader)
 	block, err := DecodeFilteredBody(header, reader.ReadBytes("filtered body size", 2*MaxBodySizeBytes))
 	if err != nil {
 		reader.Fail("%w", err)
 	}
 	return block
+}
+
+// ReadFilteredMarker reports whether the encoded block at reader is filtered, and advances reader to its header.
+func ReadFilteredMarker(reader *codec.Reader) bool {
+	if lookahead := *reader; lookahead.ReadUint("marker") != filteredBlockMarker {
+		return false
+	}
+	reader.ReadUint("marker")
+	return true
 }
 
 // DecodeFilteredBody decodes a filtered body, and checks its core against header and each envelope against its descriptor. The

@@ -14,7 +14,7 @@ import (
 
 // The first byte of a log record, and of the index key for it.
 const (
-	// kindBlock is a header and body. The index maps its hash to the location and header.
+	// kindBlock is a header and body. The index maps its hash to the location, the header and, if it is filtered, a flag.
 	kindBlock = 'b'
 	// kindCertificate is a certificate. The index maps its view to the location.
 	kindCertificate = 'c'
@@ -30,6 +30,7 @@ var lastIndexedKey = []byte{'l'}
 type item struct {
 	header      *protocol.Header // Nil for a certificate.
 	block       *protocol.Block  // Nil when read back for indexing.
+	isFiltered  bool
 	record      []byte
 	certificate *protocol.Certificate
 }
@@ -52,6 +53,7 @@ func readItem(reader *codec.Reader) (i item) {
 	case kindRecord:
 		i.header, i.record = protocol.ReadHeader(reader), reader.ReadBytes("record size", math.MaxInt32)
 	case kindBlock:
+		i.isFiltered = protocol.ReadFilteredMarker(reader)
 		i.header = protocol.ReadHeader(reader)
 		reader.ReadRemainder()
 	default:
@@ -79,6 +81,9 @@ func indexItem(batch *pebbledb.Batch, i item, location recordlog.Location) error
 		value = i.appendTo(nil)
 	} else if i.certificate == nil {
 		value = i.header.AppendTo(value)
+	}
+	if i.isFiltered {
+		value = codec.AppendBool(value, true)
 	}
 	return batch.Set(i.getKey(), value, nil)
 }

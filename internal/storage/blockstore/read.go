@@ -18,22 +18,60 @@ func (s *Store) ReadBlock(hash protocol.Hash) (*protocol.Block, error) {
 	if block := s.GetCachedBlock(hash); block != nil {
 		return block, nil
 	}
-	encoded, err := s.ReadEncodedBlock(hash)
+	encoded, err := s.readStoredEncoding(hash)
 	if err != nil {
 		return nil, err
 	}
-	block, err := protocol.DecodeBlock(encoded)
+	return s.decodeBlock(hash, encoded)
+}
+
+func (s *Store) decodeBlock(hash protocol.Hash, encoded []byte) (*protocol.Block, error) {
+	block, err := protocol.DecodeFilteredBlock(encoded)
 	if err != nil || block.Hash != hash {
 		return nil, s.wrapCorruption(errors.Join(fmt.Errorf("block %s is missing or damaged", hash), err))
 	}
 	return block, nil
 }
 
-// ReadEncodedBlock returns a block's encoding, or nil if it is not stored.
-func (s *Store) ReadEncodedBlock(hash protocol.Hash) ([]byte, error) {
+// ReadWholeBlock returns a block, or nil unless it is stored whole.
+func (s *Store) ReadWholeBlock(hash protocol.Hash) (*protocol.Block, error) {
+	if block := s.GetCachedBlock(hash); block != nil && block.IsWhole() {
+		return block, nil
+	}
+	encoded, err := s.ReadEncodedBlock(hash)
+	if encoded == nil {
+		return nil, err
+	}
+	return s.decodeBlock(hash, encoded)
+}
+
+// IsFiltered reports whether a block is stored without some of its envelopes. It reads no body.
+func (s *Store) IsFiltered(hash protocol.Hash) (bool, error) {
 	if block := s.GetCachedBlock(hash); block != nil {
+		return !block.IsWhole(), nil
+	}
+	isFiltered, _, err := readIndex(s, getBlockKey(hash), func(reader *codec.Reader) bool {
+		recordlog.ReadLocation(reader)
+		protocol.ReadHeader(reader)
+		return reader.HasMore() && reader.ReadBool("filtered flag")
+	})
+	return isFiltered, err
+}
+
+// ReadEncodedBlock returns a block's encoding, or nil unless it is stored whole.
+func (s *Store) ReadEncodedBlock(hash protocol.Hash) ([]byte, error) {
+	if block := s.GetCachedBlock(hash); block != nil && block.IsWhole() {
 		return block.AppendTo(make([]byte, 0, cachedBlockOverheadBytes+int(block.BodySizeBytes))), nil
 	}
+	encoded, err := s.readStoredEncoding(hash)
+	if encoded == nil || protocol.ReadFilteredMarker(codec.NewReader(encoded)) {
+		return nil, err
+	}
+	return encoded, nil
+}
+
+// readStoredEncoding returns the encoding of a flushed block, whole or filtered, or nil.
+func (s *Store) readStoredEncoding(hash protocol.Hash) ([]byte, error) {
 	payload, err := s.readLogRecord(getBlockKey(hash))
 	if payload == nil {
 		return nil, err

@@ -99,7 +99,7 @@ func (s *Store) AddBlock(block *protocol.Block) {
 	s.blocks[block.Hash], s.cacheOrder = cached, append(s.cacheOrder, cached)
 	s.cachedBytes += estimateSizeBytes(block)
 	s.unwrittenBytes += int(block.BodySizeBytes)
-	s.unwritten, s.needsFlush = append(s.unwritten, item{header: block.Header, block: block}), true
+	s.unwritten, s.needsFlush = append(s.unwritten, item{header: block.Header, block: block, isFiltered: !block.IsWhole()}), true
 }
 
 // AddRecord adds the DAG's derived data for a block.
@@ -211,7 +211,7 @@ func (s *Store) dropBlock(cached *cachedBlock) {
 }
 
 func estimateSizeBytes(block *protocol.Block) int {
-	return cachedBlockOverheadBytes + int(block.BodySizeBytes) + int(block.OperationCount)*cachedOperationOverheadBytes
+	return cachedBlockOverheadBytes + block.GetHeldSizeBytes() + int(block.OperationCount)*cachedOperationOverheadBytes
 }
 
 // GetCachedBlock returns a block that is in memory, or nil.
