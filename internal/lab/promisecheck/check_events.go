@@ -71,7 +71,7 @@ func (c *checker) checkHistories() {
 		received.visitStates(c.checkMemo)
 	}
 	for _, item := range c.problems {
-		if item.Code == client.CodeHistoryPruned {
+		if item.Code == client.CodeHistoryPruned || item.Code == client.CodeOutcomeUnknown {
 			c.assertTrue(c.schedules[item.node].losesDisk(c.loadStart, item.receivedAt), item.origin, "the node has lost no disk, but responded: %v", &item.Problem)
 		}
 	}

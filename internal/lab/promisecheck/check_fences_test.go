@@ -55,3 +55,18 @@ func TestDS02NeedsAFenceOfItsTokenOrACutoff(t *testing.T) {
 		r.responses[0].secret, r.faults = "", nil
 	}
 }
+
+func TestOnlyFencesOfDifferentMembersMayShareAnID(t *testing.T) {
+	countWithFence := func(member string, id uuid.UUID) int {
+		r := newFenceRecord()
+		r.honestMembers = []int{0, 1}
+		fence := r.ledger[1]
+		fence.id, fence.debit = id, unique.Make(accountName{member, "a", "USD"})
+		r.ledger = append(r.ledger, fence)
+		return countViolations(r, (*checker).checkIDs)
+	}
+	usedID, unusedID := uuid.UUID{1}, uuid.UUID{99}
+	for member, expected := range map[string]int{"member-000": 1, "member-001": 0} {
+		require.Equal(t, expected, countWithFence(member, usedID)-countWithFence(member, unusedID), member)
+	}
+}

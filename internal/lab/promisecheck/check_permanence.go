@@ -18,18 +18,32 @@ func deriveRetryID(id uuid.UUID) uuid.UUID {
 	return id
 }
 
+// outcomeKey identifies what has one outcome.
+type outcomeKey struct {
+	id uuid.UUID
+	// debtor is set only for a fence, whose ID is derived and can equal that of another member's fence.
+	debtor string
+}
+
+func (c content) getOutcomeKey() outcomeKey {
+	if c.getKind() == kindFence {
+		return outcomeKey{c.id, c.getDebtor()}
+	}
+	return outcomeKey{id: c.id}
+}
+
 // checkPermanence requires that all terminal states of an ID are equal, whichever node gave them and whenever.
 func (c *checker) checkPermanence() {
-	outcomes := map[uuid.UUID]state{}
+	outcomes := map[outcomeKey]state{}
 	c.visitStates(func(source *origin, actual *state) {
 		if !actual.status.IsTerminal() || !c.isHonestDebtor(actual.content) || c.isCancellationEntry(actual) {
 			return
 		}
 		outcome := state{content: actual.content, status: actual.status, reason: actual.reason, position: actual.position,
 			decisionPosition: actual.decisionPosition, expiresAtMs: actual.expiresAtMs}
-		expected, isKnown := outcomes[actual.id]
+		expected, isKnown := outcomes[actual.getOutcomeKey()]
 		if !isKnown {
-			outcomes[actual.id] = outcome
+			outcomes[actual.getOutcomeKey()] = outcome
 			return
 		}
 		c.assertTrue(outcome == expected, source, "reported %v with expiry %d, but also %v with expiry %d", actual, actual.expiresAtMs, expected, expected.expiresAtMs)

@@ -100,15 +100,17 @@ func (c *checker) isWrittenByNode(item *entry) bool {
 }
 
 func (c *checker) checkIDs() {
+	outcomes := map[outcomeKey]*entry{}
 	for index := range c.ledger {
 		item := &c.ledger[index]
-		id := item.id
+		key := item.getOutcomeKey()
 		if item.isExpiryMarker {
-			id = item.getMarkedID()
+			key.id = item.getMarkedID()
 		} else if !c.isHonestDebtor(item.content) {
 			continue
 		}
-		c.assertTrue(c.findOutcome(id) == item, nil, "%v is a second outcome of the ID of %v", item, c.findOutcome(id))
+		outcomes[key] = cmp.Or(outcomes[key], item)
+		c.assertTrue(outcomes[key] == item, nil, "%v is a second outcome of the ID of %v", item, outcomes[key])
 		c.assertTrue(c.isWrittenByNode(item) || (!item.isExpiryMarker && c.wasSent(item.content)), nil, "%v was never sent, or always refused", item)
 	}
 	for _, responses := range c.responsesByID {

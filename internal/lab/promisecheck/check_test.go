@@ -230,6 +230,7 @@ var plantedFaults = map[string]map[string]func(*record){
 		"lost credit":             func(r *record) { r.histories[1].events = r.histories[1].events[1:] },
 		"lost memo":               func(r *record) { r.histories[1].events[0].memoChecksum = 0 },
 		"no statement":            func(r *record) { r.histories[1].statementErr = errors.New("HTTP 410") },
+		"503 with an intact disk": func(r *record) { r.problems[0].Code = client.CodeOutcomeUnknown },
 		"410 with an intact disk": func(r *record) { r.problems[0].Code = client.CodeHistoryPruned },
 	},
 	"freshness": {

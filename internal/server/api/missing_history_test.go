@@ -117,7 +117,7 @@ func TestExpiryWhoseMarkerIsInAGapHasOneEvent(t *testing.T) {
 	s.CommitOperations()
 	s.commitExpiry(transfer)
 	s.StartFromSnapshot(s.debtor)
-	s.requireLookup("503 retryable", transfer, s.debtor)
+	require.Equal(t, client.CodeOutcomeUnknown, s.requireLookup("503 retryable", transfer, s.debtor).problem.Code)
 	s.FillGaps(s.debtor)
 	s.finalizeUntilLookup("200 expired", transfer, s.debtor)
 	require.Equal(t, []string{"expiry 1"}, s.listEvents(s.debtor))
