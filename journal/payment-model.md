@@ -53,3 +53,6 @@ Ten of seeds 1,500 to 4,999 then failed. The causes are inferred from their logs
 
 The first two are fixed: both kinds of row now record their public fields, and the three seeds pass. So are the [third](manifests.md#cancellations-in-transit) and the
 [fourth](manifests.md#a-barrier-without-a-note), which also caused seed 10052. Those eight seeds each failed within four runs before, and passed five of five after.
+
+Seeds 20,000 to 27,999 then passed, as did 1,200 seeds from 50,000 with 3.5 times the weight of file runs, twice their share of cancellations, and 2.5 times the weights
+of forks, lags and restarts. That is weak evidence: seeds 20,000 to 21,999 also passed without the last two fixes.
