@@ -53,3 +53,27 @@ A review found that a member's only node, which now also puts its revocations on
 the entry once that node has been current for 12 s after the faults. `TestEveryCheckCatchesItsPlantedFaults` failed without the rule.
 It still accepts one entry for a token's name per request, since each request must end the tokens that were created before it.
 With this rule, all 25 verdicts held in the activation with seed 1, and in `mixed-faults` with seed 3.
+
+## 65 nodes on version 4
+
+The runs had `--nodes 50 --accounts 10000 --rate 300`, so 15 secondary nodes, and seed 1, at load averages of 50 to 70 on 32 shared cores.
+
+| Scenario | Commit | Responses | Result |
+|---|---|---|---|
+| `mixed-faults` | 8a9c0c6f | 349,229 | All 24 verdicts of version 4 held. One key rotation took 56.5 s, across the split. |
+| `mixed-faults-activation` | e6810edc | 344,275 | 1,815 violations of `no-double-spend`, 2 of `exactly-once` and 4 of `one-outcome` |
+
+The last six were a fault of the check. It assumed random IDs, but a fence's ID is derived, and two members' fences can share it. Fences are now compared per member.
+
+The printed examples of the others are client-signed transfers with `DS02`. The clients' signers cite a block of version 3, so their transfers are
+[unattributed](operations-across-the-activation.md) even if they are signed after the activation, and any token's revocation rejects them. The check got no exemption,
+because signing clients must keep paying across the activation. Neither option below was built, so the scenario still fails.
+
+| Option | Against it |
+|---|---|
+| No fence of unattributed operations, and 503 for the revocation, as before | A stolen token's rows of version 3 pay unless the payment key is revoked. |
+| The node refuses such a batch at admission | It saves the ID, but the client still pays nothing until it has a new signer. |
+
+Of the five exemptions above, `exemptions.go` keeps only the 503 before a proven epoch, which version 4 does not change.
+
+A review also found that `outcome_unknown` had replaced a 410 for which the check requires a lost disk. It now requires that for both.

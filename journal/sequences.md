@@ -91,4 +91,5 @@ across chain blocks and then gets no positions is missing from the metric.
 ## Limits
 
 - If a last row repeats a final transfer, only the node that has its request knows the rows before it. The file command names only a row in transit.
+  This is no wrong answer: the request does execute after the named row. Refusing every final ID would break the ordinary case, so the manual asks for the last new row.
 - A row that needs an approval is refused, so no sequence holds its position. The node still reads balances to decide which later rows it refuses too.
