@@ -68,6 +68,10 @@ write of the chain log, so a test found the refused commit durable after a resta
 The API responds with 410 for an own operation without its envelope. For other members' operations nothing changes, since the node has no key for them: a look-up has no memo, and an
 event of a failover stream has `is_memo_unreadable`. A 410 there would end failover to most nodes.
 
+A cancellation escaped these checks, because its attempt is opaque bytes. On a network of nine processes, a client signed one with the attempt's core. From then on its member's
+event stream ended at that entry, and its listing, receipt and look-up gave 410. Such a cancellation now reads as one without an attempt, as for any bytes that do not
+decode. Refusing it in the API would leave other producers as a way in. Refusing it in the decoder would decode each attempt at every node, for the same result.
+
 The API's test fixture gives each node only its own envelopes, so its existing tests cover the readers.
 
 ## Released clients

@@ -115,3 +115,18 @@ func TestOwnOperationWithoutItsEnvelopeIsNotDescribed(t *testing.T) {
 	require.ErrorAs(t, err, &problem)
 	require.Equal(t, http.StatusGone, problem.Status)
 }
+
+func TestCancellationThatHoldsOnlyADescriptorIsDescribedWithoutItsAttempt(t *testing.T) {
+	ledger, transfer, ctx := apitest.NewLedger(t, 2), newRemittance(), t.Context()
+	ledger.StartFinalizing()
+	attempt := must(protocol.DecodeBatch(must(newMemberSigner(t, ledger, 0).SignTransfers(transfer))[0].Encoded)).Operations[0]
+	attempt.DetachMemo()
+	batch := client.SignedBatch{Encoded: ledger.SignBatch(*attempt.BuildCancellation(attempt.ExpiresAtMs)).Encoded}
+	must(ledger.Nodes[0].Client.SubmitBatch(ctx, batch, untilTerminal))
+	for _, node := range ledger.Nodes {
+		found := must(node.Client.GetTransfer(ctx, remitter, transfer.ID, untilTerminal))
+		require.EqualValues(t, "cancellation", found.Type)
+		require.Equal(t, []any{client.StatusRejected, "DS02"}, []any{found.Status, found.Reason})
+		must(node.Client.GetReceipt(ctx, remitter, transfer.ID, client.Options{}))
+	}
+}
