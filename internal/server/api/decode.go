@@ -56,6 +56,12 @@ func decodeBody(writer http.ResponseWriter, request *http.Request, maxSizeBytes 
 }
 
 func decodeObject(data []byte, destination any) error {
+	if transfer, isTransfer := destination.(*client.TransferRequest); isTransfer {
+		if decoded, isDecoded := decodeOrdinaryTransfer(data); isDecoded {
+			*transfer = decoded
+			return nil
+		}
+	}
 	// decodeTime doubles the cost of every field. A zero time starts with the year 0000 or 0001, possibly escaped.
 	options := strictDecoding
 	if bytes.Contains(data, []byte(`"000`)) || bytes.Contains(data, []byte(`\u0030`)) {
@@ -127,6 +133,9 @@ func formatPointer(pointer jsontext.Pointer) string {
 
 var bulkReaderPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, chunkSizeBytes) }}
 
+// bulkDecoderPool spares each request the growth of a decoder's buffer.
+var bulkDecoderPool = sync.Pool{New: func() any { return new(jsontext.Decoder) }}
+
 // itemReader fails once it has supplied maxItemBodyBytes for one item, since the decoder would
 // buffer a value of any size.
 type itemReader struct {
@@ -153,8 +162,10 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 	defer bulkReaderPool.Put(buffered)
 	defer buffered.Reset(nil)
 	reader := &itemReader{Reader: buffered}
+	decoder := bulkDecoderPool.Get().(*jsontext.Decoder)
+	defer bulkDecoderPool.Put(decoder)
 	// The outer decoder is lenient so that these two errors fail only their item.
-	decoder := jsontext.NewDecoder(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	decoder.Reset(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	if err := expectTokens(decoder, arrayName, "{", `"`+arrayName+`"`, "["); err != nil {
 		return err
 	}
