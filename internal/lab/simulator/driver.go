@@ -73,9 +73,9 @@ func (p *process) EnqueueRequest(from protocol.MemberIndex, request protocol.Mes
 	}
 }
 
-func (p *process) EnqueuePublication(block *protocol.Block) {
+func (p *process) EnqueuePublication(block protocol.Publication) {
 	if !p.isByzantine {
-		p.checkHonestBlock(p.simulatedNode, block)
+		p.checkHonestBlock(p.simulatedNode, block.Block)
 	}
 	p.spendCPU(time.Duration(block.BodySizeBytes) * blockTimePerByte)
 	if err := p.replica.PublishBlock(block); err != nil {

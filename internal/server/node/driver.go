@@ -53,7 +53,7 @@ func (d driver) EnqueueRequest(from protocol.MemberIndex, request protocol.Messa
 	}
 }
 
-func (d driver) EnqueuePublication(block *protocol.Block) {
+func (d driver) EnqueuePublication(block protocol.Publication) {
 	select {
 	case d.publications <- block:
 	default:
