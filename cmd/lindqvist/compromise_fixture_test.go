@@ -259,7 +259,7 @@ func (c *compromise) readNetwork() (*protocol.Network, protocol.MemberIndex) {
 // payAndFetchReceipt sends a transfer with a memo, and returns its receipt, in which the memo stays encrypted.
 func (o *operator) payAndFetchReceipt(creditor *operator) (document receiptbuilder.Document) {
 	id := uuid.NewString()
-	o.runScript(0, transferCommand+creditor.Member+"/usd --memo invoice --id $ID; lindqvist receipt --omit-memo --output $ID.json $ID", "ID="+id)
+	o.runScript(0, transferCommand+creditor.Member+"/usd --memo invoice --id $ID; lindqvist receipt --output $ID.json $ID", "ID="+id)
 	require.NoError(o.t, json.Unmarshal(readFile(o.t, o.directory, id+".json"), &document))
 	return document
 }
