@@ -29,6 +29,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 ## Network
 
 - [Peer transport](transport.md)
+- [Work that is not merged](unmerged-work.md)
 - [Datagrams with parity on long paths](datagrams.md)
 - [The rate of datagrams](datagram-rate-control.md)
 - [Measuring the uplink with packet trains](uplink-trains.md)
@@ -142,6 +143,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [From one machine to 400 nodes](cluster-runs.md)
 - [Version 2 on separate machines](version-2-runs.md)
 - [CPU per transfer on 16 nodes](cpu-per-transfer.md)
+- [The cost of a member's own transfers](own-transfer-cost.md)
 - [Capacity](capacity.md)
 - [The cost of a node that is no party](node-cost.md)
 - [Costs that do not depend on the transfer rate](fixed-costs.md)

@@ -1,0 +1,18 @@
+# Work that is not merged
+
+Three parts exist only as patches, because they were unfinished or failed fault tests.
+
+| Patch | Applies to | State |
+|---|---|---|
+| [Acknowledged citations](acknowledged-citations.patch) | 8fd884f6 | Continues commit 65f3942e, which was reverted. The patch has its documents and later changes. |
+| [Subscribers](subscribers.patch) | 8fd884f6 | Filtered delivery to plain members. Unfinished, and not tested on real processes. |
+| [Access log and token expiry](access-log.patch) | 65f3942e | Not tested independently. |
+
+## Why acknowledged citations were reverted
+
+Commit 65f3942e failed five simulator tests: those of blocks that one region lacks, a late branch, cited oversized blocks, sponsored equivocations, and the tactics of combined attacks.
+Their limits were not changed.
+
+Its companions had been merged first: resends to four producers (83c972c9, 3e28409f) and a lower base block limit (7be54f32). That was a mistake. The new router no longer avoided
+quarantined producers, and `false-region-voting` on 20 nodes took 15 to 17 s, or 22 to 28 s with large blocks. Reverting only the block limit did not help. All three are reverted,
+although their journal entries describe them, and belong in one change with the citations.
