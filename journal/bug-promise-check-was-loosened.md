@@ -74,6 +74,9 @@ because signing clients must keep paying across the activation. Neither option b
 | No fence of unattributed operations, and 503 for the revocation, as before | A stolen token's rows of version 3 pay unless the payment key is revoked. |
 | The node refuses such a batch at admission | It saves the ID, but the client still pays nothing until it has a new signer. |
 
+A second run of that scenario, with the corrected check and a temporary classification, violated only `no-double-spend`, 1,435 times. Each was a `DS02` after a fence of its member,
+and 1,021 were sent after that fence. At least 1,424 were client-signed; the classification could not tell for the other 11.
+
 Of the five exemptions above, `exemptions.go` keeps only the 503 before a proven epoch, which version 4 does not change.
 
 A review also found that `outcome_unknown` had replaced a 410 for which the check requires a lost disk. It now requires that for both.
