@@ -176,3 +176,4 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 
 Each file `bug-NAME.md` says who found a bug, how it showed, its cause, its fix or the attempts that failed, and its test.
 [The cost of the fixes](cost-of-the-fixes.md) is measured together, and [packet loss](packet-loss.md) has the latencies under attack.
+[An independent test of variant C](independent-test-of-variant-c.md) has its runs on real packets.
