@@ -14,5 +14,5 @@ Commit 65f3942e failed five simulator tests: those of blocks that one region lac
 Their limits were not changed.
 
 Its companions had been merged first: resends to four producers (83c972c9, 3e28409f) and a lower base block limit (7be54f32). That was a mistake. The new router no longer avoided
-quarantined producers, and `false-region-voting` on 20 nodes took 15 to 17 s, or 22 to 28 s with large blocks. Reverting only the block limit did not help. All three are reverted,
-although their journal entries describe them, and belong in one change with the citations.
+quarantined producers, and `false-region-voting` on 20 nodes took 15 to 17 s, or 22 to 28 s with large blocks. Reverting only the block limit did not help.
+They are kept, and the router avoids quarantined producers again. Without all three, an attack on 100 nodes took 13.2 s.

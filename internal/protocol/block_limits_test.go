@@ -32,6 +32,20 @@ func TestBlockLimitsScaleWithTheBlockRate(t *testing.T) {
 	}
 }
 
+func TestVersion4LowersOnlyTheBaseSize(t *testing.T) {
+	for version, expectedBaseBytes := range map[uint32]int{protocol.Version3: 2 << 20, protocol.Version4: 1_398_102} {
+		configuration := protocol.Configuration{ProtocolVersion: version, Parameters: protocol.GetDefaultParameters()}
+		for growthPercent, expected := range map[int]protocol.BlockLimits{
+			0:                              {SizeBytes: expectedBaseBytes, OperationCount: 5000, SignatureCount: 2048},
+			protocol.MaxBlockGrowthPercent: {SizeBytes: 8 << 20, OperationCount: 20_000, SignatureCount: 2048},
+		} {
+			if actual := configuration.GetGrownBlockLimits(protocol.GetDefaultTiming(), growthPercent); actual != expected {
+				t.Errorf("version %d, growth %d%%: the limits are %+v, expected %+v", version, growthPercent, actual, expected)
+			}
+		}
+	}
+}
+
 func TestHeaderAboveTheScaledLimitsIsInvalid(t *testing.T) {
 	genesis := protocoltest.NewVersion2Fixture(4, 4, 4).Genesis
 	genesis.Configuration.Parameters.ProducersPerSlot = 4

@@ -30,13 +30,13 @@ func TestSaturationNeedsMostProducersOrAThirdAndOwnEvidence(t *testing.T) {
 func TestResendsOnTightLinksWaitLongerAndHaveNoCopies(t *testing.T) {
 	planResend := func(hasLinkDelay bool) (time.Time, int) {
 		h := newHarness()
-		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{IsCoordinated: true}, HasLinkDelay: hasLinkDelay})
+		h.router.SetConditions(Conditions{HasLinkDelay: hasLinkDelay})
 		h.router.Advance(h.now)
-		return h.router.getOverdueTime(h.now, attempt{target: target{slot: 20}}), h.router.selectFanOut(h.now, &dispatch{failureCount: 1})
+		return h.router.getOverdueTime(attempt{target: target{slot: 20}}), h.router.selectFanOut(h.now, &dispatch{failureCount: 1})
 	}
 	regularTime, regularFanOut := planResend(false)
 	tightTime, tightFanOut := planResend(true)
-	require.Equal(t, []int{maxLossFanOut, 1}, []int{regularFanOut, tightFanOut})
+	require.Equal(t, []int{resendFanOut, 1}, []int{regularFanOut, tightFanOut})
 	require.Greater(t, tightTime, regularTime)
 }
 

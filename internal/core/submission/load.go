@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// Above busyQueueDelay, late blocks are probably due to load, and further copies would become duplicates.
-	busyQueueDelay = 30 * time.Millisecond
 	// operationCost is the work of one operation besides its bytes, in bytes.
 	operationCost = 500
 	// sampleInterval is the time whose blocks give the current load.
@@ -164,5 +162,3 @@ func (r *Router) getTrimmedLoad(maxOperationBytes int) (load float64) {
 	}
 	return load
 }
-
-func (r *Router) isBusy() bool { return r.allowance.QueueDelay > busyQueueDelay }

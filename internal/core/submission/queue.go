@@ -91,8 +91,9 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 	if message.Slot >= q.network.GetSlotAt(now.Add(-skewedArrivalDelay)) {
 		lastSlot = min(lastSlot, message.Slot)
 	}
-	const nominalGrowthPercent = 100*protocol.BlockLimitFactor - 100
-	limits := BlockLimits(epoch.AddBatchRoom(q.network.Timing, epoch.GetGrownBlockLimits(q.network.Timing, nominalGrowthPercent))).scaleLimits(maxQueueBlockCount, 1)
+	nominalLimits := epoch.GetGrownBlockLimits(q.network.Timing, 100*protocol.BlockLimitFactor-100)
+	nominalLimits.SizeBytes = epoch.GetGrownBlockLimits(q.network.Timing, 100*epoch.GetBaseSizeDivisor()-100).SizeBytes
+	limits := BlockLimits(epoch.AddBatchRoom(q.network.Timing, nominalLimits)).scaleLimits(maxQueueBlockCount, 1)
 	var queuedBytes int
 	if index, isFound := q.findSender(from); isFound {
 		queuedBytes = q.senders[index].usage.SizeBytes

@@ -241,7 +241,7 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	r.sendDeferred(now)
 	for _, awaited := range r.dispatches {
 		for _, pending := range awaited.attempts {
-			r.lowerDeadline(r.getOverdueTime(now, pending))
+			r.lowerDeadline(r.getOverdueTime(pending))
 		}
 	}
 	return r.envelopes

@@ -66,7 +66,7 @@ func TestLargeFileIsSpreadAndDoesNotDelayLaterTransfers(t *testing.T) {
 	for memoSizeBytes, maxLatency := range map[int]time.Duration{450: 1500 * time.Millisecond, 2000: 3 * time.Second} {
 		// The blocks of the harness do not grow, so their base limits are those that a file reaches by growth.
 		genesis := protocoltest.NewFixture(60, 50, 50).Genesis
-		genesis.Configuration.Parameters.MaxBlockBytes *= protocol.BlockLimitFactor
+		genesis.Configuration.Parameters.MaxBlockBytes *= genesis.Configuration.GetBaseSizeDivisor()
 		genesis.Configuration.Parameters.MaxBlockOperations *= protocol.BlockLimitFactor
 		h := newHarnessFrom(genesis)
 		h.submitTransfers(20_000, memoSizeBytes)
@@ -120,7 +120,7 @@ func TestClientBatchesShareMessagesAndStayUnchanged(t *testing.T) {
 		h.router.AddBatch(batch)
 	}
 	h.router.Advance(h.now)
-	for _, expectedCount := range []int{1, 2, 2, 2} { // No block arrives, so each round fails.
+	for _, expectedCount := range []int{1, 4, 4, 4} { // No block arrives, so each round fails.
 		var envelopes []protocol.Envelope
 		for len(envelopes) == 0 {
 			envelopes = h.router.Advance(h.router.GetDeadline())

@@ -53,7 +53,6 @@ func TestFileDrainsThroughWindowsThatNeverGrow(t *testing.T) {
 func TestSendDeadlineAllowsForTheSlowStart(t *testing.T) {
 	getLeadTime := func(windowBytes int) time.Duration {
 		h := newWindowedHarness(windowBytes)
-		h.router.history.schedule.HasPacketLoss = windowBytes < coldWindowBytes
 		found, isFound := h.router.findRoute(h.now, usage{SizeBytes: 7 * coldWindowBytes}, h.router.getRoom(), 0, nil, false, false)
 		require.True(t, isFound)
 		return h.router.history.getStartTime(found.slot).Sub(found.sendDeadline)

@@ -48,7 +48,7 @@ func traceAttack(t *testing.T, name string, version uint32, seed uint64) (trace 
 				regions[hash] = map[int]bool{}
 			}
 			regions[hash][int(recipient)%len(protocoltest.Regions)] = true
-			trace.hasLargeBlock = trace.hasLargeBlock || sizeBytes > 2_000_000
+			trace.hasLargeBlock = trace.hasLargeBlock || sizeBytes > map[uint32]int{protocol.Version3: 2_000_000, protocol.Version4: 1_300_000}[version]
 		}
 		switch message := message.(type) {
 		case *byzantine.BlockMessage:

@@ -13,6 +13,9 @@ func TestSmallRegionsGetShardsOnlyIfWholeCopiesTakeTooLong(t *testing.T) {
 	for sizeBytes, expectedCopyCount := range map[int]int{400_000: 24, 1_500_000: 8} {
 		synctest.Test(t, func(t *testing.T) {
 			network := newTestNetwork(t, 25, 0)
+			for _, node := range network.nodes {
+				node.SetBlockGrowth(100)
+			}
 			block := network.publishBlock(sizeBytes)
 			network.advanceTime(time.Second)
 			network.expectDelivery(block)

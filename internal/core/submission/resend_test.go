@@ -7,20 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
-func TestBusyRouterCopiesResendsUnderPacketLossUnlessAdmissionIsLimited(t *testing.T) {
+func TestBusyRouterCopiesResendsUnlessAnOverloadIsConfirmed(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		hasPacketLoss, isLimited, isConfirmed bool
-		expectedCounts                        []int
+		isLimited, isConfirmed bool
+		expectedCounts         []int
 	}{
-		"no loss":          {expectedCounts: []int{1, 1, 1, 1}},
-		"loss":             {hasPacketLoss: true, expectedCounts: []int{1, 4, 4, 4}},
-		"Byzantine filler": {hasPacketLoss: true, isLimited: true, expectedCounts: []int{1, 4, 4, 4}},
-		"overload":         {hasPacketLoss: true, isLimited: true, isConfirmed: true, expectedCounts: []int{1, 1, 1, 1}},
+		"no limit":         {expectedCounts: []int{1, 4, 4, 4}},
+		"Byzantine filler": {isLimited: true, expectedCounts: []int{1, 4, 4, 4}},
+		"overload":         {isLimited: true, isConfirmed: true, expectedCounts: []int{1, 1, 1, 1}},
 	} {
 		h := newHarness()
-		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{HasPacketLoss: testCase.hasPacketLoss, IsCoordinated: testCase.hasPacketLoss}, QueueDelay: 2 * busyQueueDelay})
+		h.router.SetConditions(Conditions{QueueDelay: 60 * time.Millisecond})
 		if testCase.isLimited {
 			h.router.allowance.LimitedUntil, h.router.window.isConfirmed = h.now.Add(time.Minute), testCase.isConfirmed
 		}
@@ -36,10 +36,9 @@ func TestBusyRouterCopiesResendsUnderPacketLossUnlessAdmissionIsLimited(t *testi
 	}
 }
 
-func TestCoordinatingRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testing.T) {
+func TestRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testing.T) {
 	for _, cited := range []string{"its block", "a sibling", "no recent block"} {
 		h := newHarness()
-		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{IsCoordinated: true}})
 		h.submitTransfers(1, 400)
 		h.router.Advance(h.now)
 		message := h.router.Advance(h.router.GetDeadline())[0].Message.(*BatchMessage)
@@ -49,7 +48,7 @@ func TestCoordinatingRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testi
 			return block.Hash
 		}
 		parents := map[string]protocol.Hash{"its block": addBlock(message.Slot, 0, message.Batches), "a sibling": addBlock(message.Slot, 1, nil)}
-		lastSlot := message.Slot + h.network.Timing.CountSlots(citationDelay.Milliseconds())
+		lastSlot := message.Slot + minCitationSlotCount
 		for producer := range protocol.MemberIndex(2) {
 			addBlock(lastSlot-1, producer, nil, parents[cited])
 		}
@@ -61,12 +60,13 @@ func TestCoordinatingRouterResendsABatchWhoseBlockMostLaterBlocksBypass(t *testi
 	}
 }
 
-func TestUrgentResendFollowsTheDelayOfBodies(t *testing.T) {
-	h := newHarness()
-	pending := attempt{target: target{slot: 20}}
-	h.router.history.blockTimeout = maxBlockTimeout
-	for isCoordinated, expected := range map[bool]time.Duration{false: maxBlockTimeout, true: 1450 * time.Millisecond} {
-		h.router.SetConditions(Conditions{Schedule: protocol.Schedule{HasPacketLoss: true, IsCoordinated: isCoordinated, BodyDelay: time.Second}})
-		require.Equal(t, expected, h.router.getOverdueTime(h.now, pending).Sub(h.network.GetSlotTime(pending.slot)))
+func TestBypassedBatchDoesNotReturnToItsNearProducer(t *testing.T) {
+	h := newHarnessFrom(protocoltest.NewFixture(60, 5, 5).Genesis)
+	h.router.config.Peers, h.faults[0] = nearFaultyPeers{h}, faultPrivate
+	operations := make([]protocol.Operation, 200)
+	for index := range operations {
+		operations[index] = h.newTransfer(routingMember, 2000)
 	}
+	h.router.AddRows(operations, nil)
+	require.EqualValues(t, 1, requireDrained(t, h).BypassedBatchCount)
 }
