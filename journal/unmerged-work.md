@@ -4,9 +4,9 @@ Three parts exist only as patches, because they were unfinished or failed fault 
 
 | Patch | Applies to | State |
 |---|---|---|
-| [Acknowledged citations](acknowledged-citations.patch) | 8fd884f6 | Continues commit 65f3942e, which was reverted. The patch has its documents and later changes. |
+| [Acknowledged citations](acknowledged-citations.patch) | 8fd884f6 | Commit 65f3942e with its documents and a demotion of late producers. The tests of a late branch and of combined attacks still fail. |
 | [Subscribers](subscribers.patch) | 8fd884f6 | Filtered delivery to plain members. Unfinished, and not tested on real processes. |
-| [Access log and token expiry](access-log.patch) | 65f3942e | Not tested independently. |
+| [Access log, token expiry, governance status and outstanding amounts](access-log.patch) | 65f3942e | Not tested independently. |
 
 ## Why acknowledged citations were reverted
 
