@@ -12,6 +12,9 @@ import (
 // largeBatchOperationCount operations with the largest memo fit in one batch.
 const largeBatchOperationCount = 50
 
+// unreachableReference cites a slot that no run reaches. Protocol version 4 gives an expired transfer an entry if it cites an earlier slot.
+var unreachableReference = protocol.Reference{Slot: 1 << 34}
+
 // buildFiller returns a body with as many operations and signatures as limits allow.
 func (m *machine) buildFiller(limits protocol.BlockLimits) (batches []*protocol.Batch) {
 	remainingCount, remainingBytes := limits.OperationCount, limits.SizeBytes
@@ -48,7 +51,7 @@ func (m *machine) signExpiredTransfers(member protocol.MemberIndex, firstID, cou
 			_, _ = memoSource.Read(operation.Memo) // It cannot fail.
 		}
 	}
-	batch, err := protocol.SignBatch(m.node.Network.GenesisHash, m.config.Keys[member].Payment, protocol.Reference{}, operations)
+	batch, err := protocol.SignBatch(m.node.Network.GenesisHash, m.config.Keys[member].Payment, unreachableReference, operations)
 	if err != nil {
 		panic(err) // The operations are within every limit.
 	}
