@@ -47,6 +47,8 @@ type TokenRequest struct {
 	Name   string       `json:"name"`
 	Scopes []Scope      `json:"scopes" nullable:"false" enum:"read,read_memos,submit,approve,operate" doc:"The requesting token must have each of them."`
 	Limits []TokenLimit `json:"limits,omitempty" doc:"A token with limits can pay only in the currencies that they list."`
+	// ExpiresAt is zero for a token that does not expire.
+	ExpiresAt time.Time `json:"expires_at,omitzero" doc:"From this time on, the token gets 401. Its pending payments continue. It must not be later than the expiry of the requesting token."`
 }
 
 // Token is a named bearer token.
@@ -56,6 +58,7 @@ type Token struct {
 	CreatedAt  time.Time         `json:"created_at"`
 	CreatedBy  string            `json:"created_by"`
 	IsRevoked  bool              `json:"is_revoked"`
+	IsExpired  bool              `json:"is_expired,omitzero"`
 	SpentToday map[string]string `json:"spent_today,omitempty" doc:"By currency with a daily limit, the sum that this node has admitted, less the payments that ended unpaid."`
 }
 

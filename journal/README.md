@@ -121,6 +121,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Remittances on a small and a large ledger](remittance-timings.md)
 - [Token limits that hold for a member with several nodes](token-limits.md)
 - [Revoking a token at every node of a member](token-revocation.md)
+- [Tokens that expire, beside a release that ignores the expiry](token-expiry.md)
+- [An access log for which no payment waits](access-log.md)
 - [Ending what a stolen token or key has already requested](fences.md)
 - [Client failover](client-failover.md)
 - [Verifying another member's node](failover-verification.md)

@@ -68,6 +68,11 @@ func TestOperatorSeesWhatIsWrong(t *testing.T) {
 			}
 		}
 	})
+	t.Run("a read has an access record", func(t *testing.T) {
+		waitForStatus(t, "ready")
+		record := regexp.MustCompile(`msg="request received" token=root remote_address=127\S+ method=GET path=/v1/status `)
+		devnettest.WaitUntil(t, "the access record", func() bool { return record.Match(readFile(t, nodes[0].LogFile)) })
+	})
 	t.Run("a ready node warns when the quorum has no margin", func(t *testing.T) {
 		signalAndWait(t, nodes[3], syscall.SIGKILL)
 		waitForStatus(t, "finality stalls if one more fails (unreachable: member-003)")

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -39,6 +40,9 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 	} else if token == nil {
 		token = s.Tokens.FindToken(secret) // It may have been deferred until just now.
 	}
+	if token != nil {
+		s.logAccess(request, route, token)
+	}
 	if err := s.applyLedgerRevocation(token); err != nil {
 		return nil, err
 	}
@@ -50,8 +54,8 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 		return nil, problem
 	case token == nil || !strings.EqualFold(scheme, "Bearer"):
 		problem = newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "the Authorization header must be \"Bearer \" and an API token of this node")
-	case token.IsRevoked():
-		problem = describeRevocation(token)
+	case !token.IsValid():
+		problem = describeInvalidToken(token)
 	case route.path != "" && !token.HasScope(route.scope): // Any token gets the 404 of an unknown path.
 		problem = newProblem(http.StatusForbidden, client.CodeMissingScope, "%s %s needs the scope %q, which token %q does not have", route.method, route.path, route.scope, token.GetName())
 	case !token.IsRoot() && token.HasScope(client.ScopeReadMemos) && readsMemos(request, route):
@@ -83,7 +87,11 @@ func (s *server) logHandlerDenial(request *http.Request, err error) {
 	}
 }
 
-func describeRevocation(token *tokenstore.Token) *client.Problem {
+// describeInvalidToken returns the problem for a token that is revoked or expired.
+func describeInvalidToken(token *tokenstore.Token) *client.Problem {
+	if !token.IsRevoked() && token.HasExpiry() {
+		return newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "token %q expired at %s", token.GetName(), token.Request.ExpiresAt.Format(time.RFC3339))
+	}
 	return newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "token %q is revoked", token.GetName())
 }
 
@@ -108,12 +116,17 @@ func (p *queryParser) parseOmitMemos(request *http.Request) bool {
 	return p.parseBool("omit_memos") || !getToken(request).HasScope(client.ScopeReadMemos)
 }
 
-// newRevocableContext returns a context of request that also ends when its token is revoked.
+// newRevocableContext returns a context of request that also ends when its token is revoked or expires.
 func newRevocableContext(request *http.Request) (_ context.Context, release func()) {
 	ctx, cancel := context.WithCancel(request.Context())
+	stopTimer := func() bool { return false }
+	if token := getToken(request); token.HasExpiry() {
+		stopTimer = time.AfterFunc(token.GetRemainingLifetime(), cancel).Stop
+	}
 	stopWatching := context.AfterFunc(getToken(request).Validity, cancel)
 	return ctx, func() {
 		stopWatching()
+		stopTimer()
 		cancel()
 	}
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Gatherer               prometheus.Gatherer
 	Registerer             prometheus.Registerer
 	Logger                 *slog.Logger
+	// AccessLogger, unless nil, receives one record for each request with a known token. It must not block.
+	AccessLogger *slog.Logger
 	// ReportError, unless nil, receives each unexpected error, such as a read of a corrupt file.
 	ReportError func(error)
 	// SyncLog, unless nil, returns once the records of Logger have left the process, or its output is blocked.

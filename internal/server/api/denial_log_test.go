@@ -26,7 +26,9 @@ func TestDenialByAHandlerIsLoggedDespiteAFloodWithoutAToken(t *testing.T) {
 	for _, handle := range []handlerFunc{
 		func(_ http.ResponseWriter, request *http.Request) error { return checkMemoScope(request, "a search") },
 		func(http.ResponseWriter, *http.Request) error { return tokenstore.ErrForbidden },
-		func(_ http.ResponseWriter, request *http.Request) error { return describeRevocation(getToken(request)) },
+		func(_ http.ResponseWriter, request *http.Request) error {
+			return describeInvalidToken(getToken(request))
+		},
 	} {
 		denying := &route{method: http.MethodGet, path: "/v1/test", scope: client.ScopeRead, handle: handle}
 		request := httptest.NewRequest(http.MethodGet, denying.path, nil)

@@ -19,7 +19,7 @@ type meteredBody struct {
 	// controller is nil for a small body, for which a deadline per read would cost more than it saves.
 	controller *http.ResponseController
 	deadline   time.Time
-	// token is nil outside /v1. A slow upload must not outlast its revocation.
+	// token is nil outside /v1. A slow upload must not outlast its revocation or expiry.
 	token *tokenstore.Token
 	// err is permanent. A deadline that was set after the end of the body would cancel the request's wait.
 	err error
@@ -52,8 +52,8 @@ func (b *meteredBody) Read(buffer []byte) (sizeBytes int, _ error) {
 	if err := b.growToSize(heldBytes, limitBytes); err != nil {
 		sizeBytes, b.err = 0, err
 	}
-	if b.token != nil && b.token.IsRevoked() {
-		sizeBytes, b.err = 0, describeRevocation(b.token)
+	if b.token != nil && !b.token.IsValid() {
+		sizeBytes, b.err = 0, describeInvalidToken(b.token)
 	}
 	return sizeBytes, b.err
 }

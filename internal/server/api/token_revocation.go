@@ -35,11 +35,11 @@ func (s *server) applyLedgerRevocation(token *tokenstore.Token) error {
 	return nil
 }
 
-// checkRevocation returns an error if this node or its final ledger has revoked token.
+// checkRevocation returns an error if token has expired, or this node or its final ledger has revoked it.
 func (s *server) checkRevocation(token *tokenstore.Token) error {
 	err := s.applyLedgerRevocation(token)
-	if token.IsRevoked() {
-		return describeRevocation(token)
+	if !token.IsValid() {
+		return describeInvalidToken(token)
 	}
 	return err
 }
@@ -56,8 +56,8 @@ func (s *server) confirmToken(request *http.Request) error {
 		unreadiness = s.getReadiness().unreadiness
 	}
 	err := s.searchRevocation(token)
-	if token.IsRevoked() {
-		return describeRevocation(token)
+	if !token.IsValid() {
+		return describeInvalidToken(token)
 	}
 	return cmp.Or(err, unreadiness)
 }

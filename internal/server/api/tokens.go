@@ -89,7 +89,7 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	s.Logger.Info("token created", "token", token.CreatedBy, "name", token.Name, "scopes", token.Scopes, "limits", token.Limits)
+	s.Logger.Info("token created", "token", token.CreatedBy, "name", token.Name, "scopes", token.Scopes, "limits", token.Limits, "expires_at", token.ExpiresAt)
 	s.submissionLog.syncRecords()
 	writer.Header().Set("Cache-Control", "no-store")
 	return writeJSON(writer, http.StatusOK, &token)

@@ -55,6 +55,8 @@ type Config struct {
 	History snapshot.Settings
 
 	Logger *slog.Logger
+	// AccessLogger is that of api.Config.
+	AccessLogger *slog.Logger
 	// SyncLog is that of api.Config.
 	SyncLog func()
 	Hooks   Hooks

@@ -76,12 +76,14 @@ func (s *Store) MayLackPeerState() bool {
 
 // IsTokenDeferred reports whether a token with secret awaits ImportDeferred.
 func (s *Store) IsTokenDeferred(secret string) bool {
-	hash := hashSecret(secret)
+	hashes := []protocol.Hash{hashSecret(secret), hashExpiringSecret(secret)}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, deferred := range s.deferred {
-		if _, isKnown := deferred.tokens[hash]; isKnown {
-			return true
+		for _, hash := range hashes {
+			if _, isKnown := deferred.tokens[hash]; isKnown {
+				return true
+			}
 		}
 	}
 	return false

@@ -168,9 +168,12 @@ func (s *Store) mergeTokensLocked(records []tokenRecord) {
 	for _, record := range records {
 		token := tokens[record.Definition.Hash]
 		if token == nil {
-			token, isChanged = newToken(record.Definition), true
+			token, isChanged = s.newToken(record.Definition), true
 			tokens[token.Hash] = token
 			s.initializeUsageLocked(token)
+		} else if expiresAt := record.Definition.Request.ExpiresAt; !token.HasExpiry() && !expiresAt.IsZero() {
+			token, isChanged = s.restoreExpiry(token, expiresAt), true
+			tokens[token.Hash] = token
 		}
 		// No node creates a token with such a name, and RevokeToken could not address it.
 		isForged := token.GetName() == RootName || protocol.ValidateName(token.GetName()) != nil

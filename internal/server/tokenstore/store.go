@@ -88,7 +88,7 @@ func Open(config Config) (*Store, error) {
 		usages: map[usageKey]*usage{}, importTimes: map[protocol.PublicKey]time.Time{}, peerProofs: map[protocol.PublicKey]protocol.Hash{},
 		deferred: map[protocol.PublicKey]deferredState{},
 	}
-	s.root = newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
+	s.root = s.newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
 	s.root.isRoot = true
 	s.tokensByHash.Store(&map[protocol.Hash]*Token{})
 	s.stateFile = stateFile{
@@ -126,12 +126,19 @@ func Open(config Config) (*Store, error) {
 
 func hashSecret(secret string) protocol.Hash { return sha256.Sum256([]byte(secret)) }
 
-// FindToken returns the token with secret, even if it is revoked, or nil. It compares only hashes, so its
+// FindToken returns the token with secret, even if it is revoked or expired, or nil. It compares only hashes, so its
 // duration reveals no secret.
 func (s *Store) FindToken(secret string) *Token {
 	hash := hashSecret(secret)
 	if hash == s.root.Hash && secret != "" {
 		return s.root
 	}
-	return (*s.tokensByHash.Load())[hash]
+	tokens := *s.tokensByHash.Load()
+	if token := tokens[hash]; token != nil {
+		return token
+	}
+	if token := tokens[hashExpiringSecret(secret)]; token != nil && token.HasExpiry() {
+		return token
+	}
+	return nil
 }

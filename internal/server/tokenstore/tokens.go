@@ -37,7 +37,7 @@ func (l *limit) formatMoney(amount uint64) string {
 
 // definition is the immutable part of a token.
 type definition struct {
-	Hash      protocol.Hash // Of the secret.
+	Hash      protocol.Hash // Of the secret, by hashExpiringSecret if the token expires.
 	Request   client.TokenRequest
 	Limits    []limit
 	CreatedAt time.Time
@@ -54,14 +54,15 @@ type Token struct {
 	Validity    context.Context
 	endValidity context.CancelFunc
 	isRoot      bool
+	config      *Config
 	// The first checkedLedgerSize entries have no revocation of the token, and use the first nextNameIndex IDs of its name.
 	checkedLedgerSize, nextNameIndex atomic.Uint64
 	// isRevocationFinal is set once the ledger is known to have the entry that names the token.
 	isRevocationFinal atomic.Bool
 }
 
-func newToken(defined definition) *Token {
-	token := &Token{definition: defined, credential: protocol.NewCredential(defined.Request.Name, 0)}
+func (s *Store) newToken(defined definition) *Token {
+	token := &Token{definition: defined, config: &s.config, credential: protocol.NewCredential(defined.Request.Name, 0)}
 	if defined.LedgerSize != nil {
 		token.credential.LedgerSize = *defined.LedgerSize
 	}
@@ -78,7 +79,7 @@ func (t *Token) GetCredential() protocol.Credential { return t.credential }
 // IsRoot reports whether t is the token in the node's token file.
 func (t *Token) IsRoot() bool { return t.isRoot }
 
-// IsRevoked reports whether t must be refused.
+// IsRevoked reports whether t and its pending operations must be refused.
 func (t *Token) IsRevoked() bool { return t.Validity.Err() != nil }
 
 // HasScope reports whether t has scope.
@@ -168,9 +169,15 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 	if err != nil {
 		return client.Token{}, err
 	}
+	if err := s.checkExpiry(creator, request.ExpiresAt); err != nil {
+		return client.Token{}, err
+	}
 	s.observeNodes() // A node that is removed by now has no share of this token.
 	secret := rand.Text()
 	defined.Hash, defined.CreatedAt, defined.LedgerSize = hashSecret(secret), s.config.GetTime().UTC(), &ledgerSize
+	if !request.ExpiresAt.IsZero() {
+		defined.Hash = hashExpiringSecret(secret)
+	}
 	if err := s.addToken(defined); err != nil {
 		return client.Token{}, err
 	}
@@ -243,6 +250,6 @@ func (s *Store) ListTokens() []*Token {
 func (s *Store) describeToken(token *Token) client.Token {
 	return client.Token{
 		TokenRequest: token.Request, CreatedAt: token.CreatedAt.Truncate(time.Millisecond), CreatedBy: token.CreatedBy,
-		IsRevoked: token.IsRevoked(), SpentToday: s.describeUsage(token),
+		IsRevoked: token.IsRevoked(), IsExpired: token.IsExpired(), SpentToday: s.describeUsage(token),
 	}
 }

@@ -71,6 +71,7 @@ func newTokenCreateCommand(e *environment) *cobra.Command {
 	perPayment := flags.String("per-payment", "", "the largest payment, as a `LIST` such as USD=1000,EUR=500; a token with limits cannot pay in other currencies")
 	daily := flags.String("daily", "", "the largest sum per day in UTC, as such a `LIST`")
 	threshold := flags.String("approval-threshold", "", "the largest payment without another token's approval, as such a `LIST`")
+	expiresAt := flags.String("expires-at", "", "RFC 3339 `TIME` from which the token is refused (default: no expiry)")
 	usage.RequireFlags(command, "scopes")
 	command.RunE = e.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
 		limits, err := parseLimitFlags(*perPayment, *daily, *threshold)
@@ -78,6 +79,9 @@ func newTokenCreateCommand(e *environment) *cobra.Command {
 			return err
 		}
 		request := client.TokenRequest{Name: arguments[0], Limits: limits}
+		if request.ExpiresAt, err = parseTimeFlag("expires-at", *expiresAt); err != nil {
+			return err
+		}
 		for scope := range strings.SplitSeq(*scopes, ",") {
 			request.Scopes = append(request.Scopes, client.Scope(scope))
 		}
@@ -85,7 +89,7 @@ func newTokenCreateCommand(e *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fields := []field{{"Name", token.Name}, {"Scopes", formatScopes(token)}, {"Limits", formatLimits(token)}, {"Token", token.Secret}}
+		fields := []field{{"Name", token.Name}, {"Scopes", formatScopes(token)}, {"Limits", formatLimits(token)}, {"Expires", formatTokenExpiry(token)}, {"Token", token.Secret}}
 		if slices.Contains([]string{"read", "read,read_memos"}, formatScopes(token)) {
 			fields = append(fields, field{"Console", console.FormatLink(apiClient.GetURL(), token.Secret)})
 		}
@@ -100,6 +104,13 @@ func formatScopes(token client.Token) string {
 		names = append(names, string(scope))
 	}
 	return strings.Join(names, ",")
+}
+
+func formatTokenExpiry(token client.Token) string {
+	if token.ExpiresAt.IsZero() {
+		return "never"
+	}
+	return formatTime(token.ExpiresAt)
 }
 
 func formatLimits(token client.Token) string {
@@ -135,13 +146,15 @@ func (e *environment) revokeToken(command *cobra.Command, apiClient *client.Clie
 }
 
 func listTokenRows(tokens ...client.Token) [][]string {
-	rows := [][]string{{"NAME", "STATE", "SCOPES", "CREATED", "BY", "LIMITS"}}
+	rows := [][]string{{"NAME", "STATE", "SCOPES", "CREATED", "BY", "EXPIRES", "LIMITS"}}
 	for _, token := range tokens {
 		state := "valid"
 		if token.IsRevoked {
 			state = "revoked"
+		} else if token.IsExpired {
+			state = "expired"
 		}
-		rows = append(rows, []string{token.Name, state, formatScopes(token), formatTime(token.CreatedAt), token.CreatedBy, formatLimits(token)})
+		rows = append(rows, []string{token.Name, state, formatScopes(token), formatTime(token.CreatedAt), token.CreatedBy, formatTokenExpiry(token), formatLimits(token)})
 	}
 	return rows
 }

@@ -41,3 +41,11 @@ func TestTokenDeclineContinuesAfterAnError(t *testing.T) {
 	expectError(t, transfer, "approval_declined")
 	expectOutput(t, "token decline "+approvalID, "declined")
 }
+
+func TestTokenCreationWithExpiry(t *testing.T) {
+	startLedger(t, 1).StartFinalizing()
+	expectError(t, "token create auditor --scopes read --expires-at tomorrow", "--expires-at")
+	expectError(t, "token create auditor --scopes read --expires-at 2001-01-01T00:00:00Z", "is not after the node's time")
+	expectOutput(t, "token create auditor --scopes read --expires-at 2999-01-01T00:00:00Z", "Expires: 2999-01-01")
+	expectOutput(t, "token list", "root 2999-01-01")
+}

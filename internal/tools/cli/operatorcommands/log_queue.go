@@ -37,10 +37,14 @@ type logQueue struct {
 	slowSyncStartTime, slowSyncEndTime time.Time
 }
 
-// newLogQueue starts a goroutine that lasts as long as the process, because libraries log until its exit.
 func newLogQueue(output io.Writer) *logQueue {
-	q := &logQueue{tasks: make(chan func(), maxQueuedLogRecordCount), flushRequests: make(chan struct{}, 1), output: output, droppedRecords: prometheus.NewCounter(prometheus.CounterOpts{
-		Name: "lindqvist_log_dropped_records_total", Help: "Log records that were lost because standard error was full or closed."})}
+	return startLogQueue(output, maxQueuedLogRecordCount, prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "lindqvist_log_dropped_records_total", Help: "Log records that were lost because standard error was full or closed."}))
+}
+
+// startLogQueue starts a goroutine that lasts as long as the process, because libraries log until its exit.
+func startLogQueue(output io.Writer, maxRecordCount int, droppedRecords prometheus.Counter) *logQueue {
+	q := &logQueue{tasks: make(chan func(), maxRecordCount), flushRequests: make(chan struct{}, 1), output: output, droppedRecords: droppedRecords}
 	go func() {
 		var writtenAt time.Time
 		for runTask := range q.tasks {

@@ -29,9 +29,9 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		// A closed terminal, log rotation or the exit of a log reader must not end the node.
 		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-		logs := newLogQueue(command.ErrOrStderr())
+		logs, accessLogs := newLogQueues(command.ErrOrStderr())
 		defer func() {
-			isFlushed := logs.flushRecords(logFlushTimeout)
+			isFlushed := logs.flushRecords(logFlushTimeout) && accessLogs.flushRecords(logFlushTimeout)
 			if !isFlushed {
 				command.Root().SetErr(io.Discard) // Printing the error would block the exit.
 			}
@@ -41,6 +41,7 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 			return err
 		}
 		nodeConfig.Collectors = append(nodeConfig.Collectors, logs.droppedRecords)
+		nodeConfig.AccessLogger = newAccessLogger(command.Context(), nodeConfig.Logger, accessLogs)
 		nodeConfig.SyncLog = logs.syncRecords
 		slog.SetDefault(nodeConfig.Logger) // Libraries log through the default logger.
 		if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {

@@ -1,0 +1,50 @@
+package tokenstore
+
+import (
+	"crypto/sha512"
+	"fmt"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// hashExpiringSecret differs from hashSecret so that release 0.3.0, which drops the expiry from a replicated
+// token, cannot authenticate that token. See journal/token-expiry.md.
+func hashExpiringSecret(secret string) protocol.Hash { return sha512.Sum512_256([]byte(secret)) }
+
+// getDurationUntil uses the later of the node's time and the ledger's, so that a clock that is set back revives no token.
+func (c *Config) getDurationUntil(deadline time.Time) time.Duration {
+	return min(deadline.Sub(c.GetTime()), deadline.Sub(c.GetLedgerTime()))
+}
+
+// HasExpiry reports whether t has an expiry time.
+func (t *Token) HasExpiry() bool { return !t.Request.ExpiresAt.IsZero() }
+
+// GetRemainingLifetime returns the duration until t expires. It requires HasExpiry.
+func (t *Token) GetRemainingLifetime() time.Duration {
+	return t.config.getDurationUntil(t.Request.ExpiresAt)
+}
+
+// IsExpired reports whether t has reached its expiry time. Unlike a revocation, that ends no pending operation.
+func (t *Token) IsExpired() bool { return t.HasExpiry() && t.GetRemainingLifetime() <= 0 }
+
+// IsValid reports whether t is neither revoked nor expired.
+func (t *Token) IsValid() bool { return !t.IsRevoked() && !t.IsExpired() }
+
+// checkExpiry refuses an expiresAt in the past, or after the expiry of creator. Zero means no expiry.
+func (s *Store) checkExpiry(creator *Token, expiresAt time.Time) error {
+	if !expiresAt.IsZero() && s.config.getDurationUntil(expiresAt) <= 0 {
+		return newFieldError("expires_at", "%s is not after the node's time and the ledger's", expiresAt.Format(time.RFC3339))
+	}
+	if limit := creator.Request.ExpiresAt; creator.HasExpiry() && (expiresAt.IsZero() || expiresAt.After(limit)) {
+		return fmt.Errorf("%w: token %q can create only tokens whose expires_at is at most its own, %s", ErrForbidden, creator.GetName(), limit.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// restoreExpiry returns the replacement of a token whose expiry release 0.3.0 has dropped. A revocation of either ends both.
+func (s *Store) restoreExpiry(token *Token, expiresAt time.Time) *Token {
+	restored := &Token{definition: token.definition, config: &s.config, credential: token.credential, Validity: token.Validity, endValidity: token.endValidity}
+	restored.Request.ExpiresAt = expiresAt
+	return restored
+}
