@@ -15,6 +15,24 @@ type FailedSigner struct {
 	Cause  string `json:"cause" enum:"unreachable,not_voting,lagging"`
 }
 
+// GovernanceHealth is a node's view of whether proposals can pass, and of those that lack its member's vote.
+type GovernanceHealth struct {
+	ActiveMemberCount  int               `json:"active_member_count"`
+	RequiredVoteCount  int               `json:"required_vote_count"`
+	UnreachableMembers []string          `json:"unreachable_members" nullable:"false" doc:"Active members none of whose nodes responded to this node's latest probe."`
+	UnknownCount       int               `json:"unknown_count" doc:"Active members that this node has not probed since its start. They count as reachable."`
+	ToleratedLossCount int               `json:"tolerated_loss_count" doc:"How many more active members may be lost before no proposal can pass. Negative if too few are reachable."`
+	UnvotedProposals   []UnvotedProposal `json:"unvoted_proposals" nullable:"false" doc:"The open proposals that lack this member's vote, oldest first. Empty unless the member is active."`
+}
+
+// UnvotedProposal summarizes a Proposal. GetGovernance returns its change.
+type UnvotedProposal struct {
+	Hash      string    `json:"hash"`
+	Proposer  string    `json:"proposer"`
+	ExpiresAt time.Time `json:"expires_at"`
+	VoteCount int       `json:"vote_count"`
+}
+
 // Timeline holds the times, by its clock, at which the node that accepted an operation observed each stage.
 type Timeline struct {
 	AcceptedAt time.Time `json:"accepted_at"`

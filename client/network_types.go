@@ -32,15 +32,17 @@ type Member struct {
 
 // Currency is one asset of the ledger.
 type Currency struct {
-	Code     string   `json:"code"`
-	Exponent uint8    `json:"exponent" doc:"The number of decimal digits of the minor unit."`
-	Issuers  []Issuer `json:"issuers" nullable:"false"`
+	Code          string   `json:"code"`
+	Exponent      uint8    `json:"exponent" doc:"The number of decimal digits of the minor unit."`
+	Issuers       []Issuer `json:"issuers" nullable:"false"`
+	FormerIssuers []Issuer `json:"former_issuers,omitempty" doc:"Members that are no longer issuers, but have an outstanding amount. Their cap is zero."`
 }
 
 // Issuer may issue a currency while its issued minus redeemed amount is at most Cap.
 type Issuer struct {
-	Member string `json:"member"`
-	Cap    string `json:"cap"`
+	Member      string `json:"member"`
+	Cap         string `json:"cap"`
+	Outstanding string `json:"outstanding" doc:"The amount that the member has issued and not redeemed, as of the reference checkpoint. It excludes the opening balances."`
 }
 
 // NodeState says whether a node's responses are current.
@@ -117,8 +119,9 @@ type StatusReport struct {
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Time       time.Time  `json:"time" doc:"The node's clock."`
 
-	Signers            SignerHealth `json:"signers"`
-	LowBalanceAccounts []string     `json:"low_balance_accounts,omitzero" doc:"Frequently debited accounts that lost more than half of their balance within minutes, or cannot cover their recent payments."`
+	Signers            SignerHealth     `json:"signers"`
+	Governance         GovernanceHealth `json:"governance"`
+	LowBalanceAccounts []string         `json:"low_balance_accounts,omitzero" doc:"Frequently debited accounts that lost more than half of their balance within minutes, or cannot cover their recent payments."`
 }
 
 // Peer is the state of the connection to one other member.

@@ -77,6 +77,7 @@ func TestOperatorSeesWhatIsWrong(t *testing.T) {
 		signalAndWait(t, nodes[3], syscall.SIGKILL)
 		waitForStatus(t, "finality stalls if one more fails (unreachable: member-003)")
 		waitForStatus(t, "connection refused", "peers")
+		waitForStatus(t, "a proposal needs 3 of 4 members; unreachable: member-003; 0 more may be lost")
 	})
 	t.Run("SIGTERM stops a node gracefully", func(t *testing.T) {
 		signalAndWait(t, nodes[2], syscall.SIGTERM)

@@ -1,6 +1,10 @@
 package transport
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
 
 // DialUnconnectedPeers starts a dial to each peer that is not live, so that GetRoundTripTime soon tells
 // whether it is reachable. A connection that nothing uses closes after the idle timeout.
@@ -9,6 +13,13 @@ func (t *Transport) DialUnconnectedPeers() {
 		if p != nil {
 			p.dialUnlessLive()
 		}
+	}
+}
+
+// DialPeer is DialUnconnectedPeers for one node.
+func (t *Transport) DialPeer(node protocol.MemberIndex) {
+	if p := t.membership.Load().findPeer(node); p != nil {
+		p.dialUnlessLive()
 	}
 }
 

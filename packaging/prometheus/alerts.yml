@@ -58,6 +58,20 @@ groups:
         annotations:
           summary: The signers that vote without lag exceed the quorum by less than a tenth.
           description: Postpone maintenance. See "A stalled committee".
+      - alert: LindqvistGovernanceAtRisk
+        expr: lindqvist_governance_tolerated_member_losses < 0.1 * lindqvist_governance_required_votes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The reachable members exceed the votes that a proposal needs by less than a tenth.
+          description: Suspend the members that are lost. See "Lost members".
+      - alert: LindqvistProposalLacksVote
+        expr: lindqvist_governance_unvoted_proposals > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An open proposal lacks this member's vote.
+          description: Run "lindqvist status", which names it. Review it, and vote or silence this alert until it expires.
       - alert: LindqvistSignerNotVoting
         expr: lindqvist_is_voting == 0 and lindqvist_is_signer == 1
         for: 5m

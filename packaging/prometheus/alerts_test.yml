@@ -177,3 +177,18 @@ tests:
           - {labels: '{alertname="LindqvistRequestsFail"}', value: 1}
           - {labels: '{alertname="LindqvistInvalidTransfers"}', value: 1}
           - {labels: '{alertname="LindqvistTransfersExpire"}', value: 1}
+  - name: lost members, and a proposal without this member's vote
+    interval: 15s
+    input_series:
+      - {series: lindqvist_governance_required_votes, values: 267x80}
+      - {series: lindqvist_governance_tolerated_member_losses, values: 27x40 26x40}
+      - {series: lindqvist_governance_unvoted_proposals, values: 0x40 1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="LindqvistGovernanceAtRisk"}', value: 1}
+          - {labels: '{alertname="LindqvistProposalLacksVote"}', value: 1}

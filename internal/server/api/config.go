@@ -35,6 +35,8 @@ type Config struct {
 	Node        NodeView
 	// Scheduler shares the CPU between bulk requests and the rest of the node. Nil selects one for the API alone.
 	Scheduler *cpuscheduler.Scheduler
+	// GetReachability, unless nil, reports whether a node of member responded to the latest probe, and whether there was one.
+	GetReachability func(member protocol.MemberIndex) (isReachable, isKnown bool)
 	// DescribeGovernanceNode, unless nil, returns the node's keys and its ability to sign.
 	DescribeGovernanceNode func() client.GovernanceNode
 	Gatherer               prometheus.Gatherer

@@ -16,6 +16,9 @@ import (
 var (
 	warningsMetric          = prometheus.NewDesc("lindqvist_status_warnings", "Warnings in the node's status.", nil, nil)
 	toleratedFailuresMetric = prometheus.NewDesc("lindqvist_tolerated_signer_failures", "How many more signers may fail before finality stops. NaN while a signer is unknown.", nil, nil)
+	toleratedLossesMetric   = prometheus.NewDesc("lindqvist_governance_tolerated_member_losses", "How many more active members may be lost before no proposal can pass.", nil, nil)
+	requiredVotesMetric     = prometheus.NewDesc("lindqvist_governance_required_votes", "Votes that a proposal needs.", nil, nil)
+	unvotedProposalsMetric  = prometheus.NewDesc("lindqvist_governance_unvoted_proposals", "Open proposals that lack this member's vote.", nil, nil)
 	failedSignerMetric      = prometheus.NewDesc("lindqvist_failed_signer", "1 for each signer that is unreachable, lags or does not vote.", []string{"member", "cause"}, nil)
 )
 
@@ -54,6 +57,9 @@ func (s *server) getNodeStatus() NodeStatus {
 	if err := s.Node.CheckLag(); err != nil {
 		status.Warnings = append(slices.Clip(status.Warnings), err.Error())
 	}
+	if warning := formatGovernanceWarning(s.countVoters(s.Store.GetHead().Configuration)); warning != "" && status.State == client.NodeReady {
+		status.Warnings = append(slices.Clip(status.Warnings), warning)
+	}
 	if s.Certificate != nil {
 		_, warning := s.Certificate.RefreshCertificate()
 		if warning != "" {
@@ -70,10 +76,17 @@ func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
 	descriptions <- warningsMetric
 	descriptions <- toleratedFailuresMetric
 	descriptions <- failedSignerMetric
+	descriptions <- toleratedLossesMetric
+	descriptions <- requiredVotesMetric
+	descriptions <- unvotedProposalsMetric
 }
 
 func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(warningsMetric, prometheus.GaugeValue, float64(len(c.getNodeStatus().Warnings)))
+	governance := c.describeGovernanceHealth()
+	metrics <- prometheus.MustNewConstMetric(toleratedLossesMetric, prometheus.GaugeValue, float64(governance.ToleratedLossCount))
+	metrics <- prometheus.MustNewConstMetric(requiredVotesMetric, prometheus.GaugeValue, float64(governance.RequiredVoteCount))
+	metrics <- prometheus.MustNewConstMetric(unvotedProposalsMetric, prometheus.GaugeValue, float64(len(governance.UnvotedProposals)))
 	signers := c.Node.GetSignerHealth()
 	toleratedCount := math.NaN()
 	if count := signers.ToleratedFailureCount; count != nil {

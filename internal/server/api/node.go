@@ -75,6 +75,7 @@ func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
 		Member:             s.getMemberName(s.Self),
 		NodeStatus:         status,
 		Signers:            s.Node.GetSignerHealth(),
+		Governance:         s.describeGovernanceHealth(),
 		LowBalanceAccounts: s.Submissions.ListLowBalanceAccounts(),
 		History:            s.describeHistory(),
 		Checkpoint:         s.describeCheckpoint(s.Store.GetHead(), status.State == client.NodeReady),
@@ -124,8 +125,16 @@ func (s *server) describeNetwork() (client.Network, error) {
 	}
 	for _, currency := range head.Configuration.Currencies {
 		description := client.Currency{Code: currency.Code.String(), Exponent: currency.Exponent}
-		for _, issuer := range currency.Issuers {
-			description.Issuers = append(description.Issuers, client.Issuer{Member: issuer.Member, Cap: protocol.FormatAmount(issuer.CapMinorUnits, currency.Exponent)})
+		for _, amount := range head.ListIssuerAmounts(&currency) {
+			issuer := client.Issuer{
+				Member: amount.Member, Cap: protocol.FormatAmount(amount.CapMinorUnits, currency.Exponent),
+				Outstanding: protocol.FormatAmount(amount.OutstandingMinorUnits, currency.Exponent),
+			}
+			if amount.IsFormer {
+				description.FormerIssuers = append(description.FormerIssuers, issuer)
+			} else {
+				description.Issuers = append(description.Issuers, issuer)
+			}
 		}
 		network.Currencies = append(network.Currencies, description)
 	}

@@ -27,6 +27,7 @@ type fakeNode struct {
 	status   client.StatusReport
 	snapshot console.Snapshot
 	transfer client.Operation
+	network  client.Network
 }
 
 func newFakeNode() *fakeNode {
@@ -65,6 +66,7 @@ func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	position := client.Position{AccountBalance: client.AccountBalance{Account: "usd" + request.URL.Query().Get("cursor")}}
 	_ = json.MarshalWrite(writer, map[string]any{
 		"/v1/status": n.status, "/v1/console": n.snapshot, "/v1/peers": client.PeerList{}, "/v1/approvals": client.ApprovalList{},
+		"/v1/network":      n.network,
 		"/v1/positions":    client.PositionPage{Positions: []client.Position{position}, NextCursor: "-second", Checkpoint: checkpoint},
 		"/v1/transfers":    client.TransferPage{Transfers: transfers, Checkpoint: checkpoint},
 		"/v1/reservations": client.ReservationPage{Reservations: transfers, Checkpoint: checkpoint},
@@ -125,4 +127,28 @@ func TestClerkFollowsAnIncomingPaymentAndPagesBalances(t *testing.T) {
 	page.WaitForText("member-123", "#transfer .final", "#payments .final")
 	page.RunSteps(chromedp.Click(chromedp.CSS("#balances button:last-child")))
 	page.WaitForText("usd-second")
+}
+
+func TestConsoleShowsUnvotedProposalsLostMembersAndIssuers(t *testing.T) {
+	t.Parallel()
+	page, node, _ := openConsole(t)
+	page.WaitForText("No open proposal lacks this member's vote.")
+	hash := protocol.Hash{0xab}.String()
+	node.applyChange(func() {
+		node.status.Governance = client.GovernanceHealth{
+			ActiveMemberCount: 400, RequiredVoteCount: 267, UnreachableMembers: []string{"member-200"}, ToleratedLossCount: 132,
+			UnvotedProposals: []client.UnvotedProposal{{Hash: hash, Proposer: "member-007", ExpiresAt: node.status.Time, VoteCount: 12}},
+		}
+		node.network.Currencies = []client.Currency{{
+			Code: "USD", Issuers: []client.Issuer{{Member: "member-001", Cap: "9000.00", Outstanding: "1234.50"}},
+			FormerIssuers: []client.Issuer{{Member: "member-002", Cap: "0.00", Outstanding: "7654.00"}},
+		}}
+	})
+	for _, expected := range []string{hash, "12 of 267", "Unreachable: member-200. Losing 133 more would end governance.", "1,234.50", "7,654.00"} {
+		page.WaitForText(expected, "#proposals td", "#issuers td")
+	}
+	page.CheckLayout("light", 360)
+	node.applyChange(func() { node.status.Governance.ToleratedLossCount, node.status.Governance.UnvotedProposals = -1, nil })
+	page.WaitForText("Governance needs 1 of them.")
+	page.WaitForText("No open proposal lacks this member's vote.")
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
+	"github.com/lindqvist-cooperative/ledger/internal/server/memberprobe"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
@@ -95,6 +96,7 @@ type node struct {
 	apiHandler     atomic.Pointer[api.Handler]
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
 
+	memberProbes  memberprobe.Tracker
 	signerTracker *signerhealth.Tracker
 	ownProducer   ownProducerMonitor
 	lagDetector   lagDetector
@@ -160,6 +162,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	return []func(context.Context) error{
 		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.runHandoff, n.runReplacedHandoff, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
 		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runEpochsWriter, n.runTokenReplication, n.runSignerReports, n.runAgeReports,
+		n.runMemberProbes,
 	}, nil
 }
 
@@ -284,7 +287,8 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Submissions: n.submissions, Keyring: keyring, Scheduler: n.scheduler,
-		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger, AccessLogger: n.AccessLogger,
+		GetReachability: n.memberProbes.GetReachability,
+		Node:            n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger, AccessLogger: n.AccessLogger,
 		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError, SyncLog: n.SyncLog,
 	})
 	n.apiHandler.Store(handler)

@@ -26,6 +26,7 @@ type Report struct {
 	RejectedCount uint64                    `json:"rejected_count"`
 	AccountCount  int                       `json:"account_count"`
 	Supplies      []Supply                  `json:"supplies"`
+	Issuers       []Issuer                  `json:"issuers"`
 
 	receipt *receiptbuilder.Document // It certifies Checkpoint.
 }
@@ -77,6 +78,7 @@ func Verify(ctx context.Context, genesis *protocol.Genesis, balances io.Reader, 
 	if err := a.duplicates.checkPartitions(); err != nil {
 		return nil, err
 	}
+	a.report.Issuers = listIssuers(a.replayer.head)
 	if a.report.Supplies, err = a.supply.reconcileAccounts(accounts, a.replayer.head.Configuration.Currencies); err != nil {
 		return nil, err
 	}

@@ -124,6 +124,9 @@ func TestValidExportPassesAcrossEpochs(t *testing.T) {
 	h := newHistory(t)
 	report, err := verifyBytes(t, h.fixture.Genesis, h.fixture.Balances, h.encodeExport(h.entries, h.certifyEntries(h.entries, 1, 4)))
 	h.checkError(err)
+	if expected := (Issuer{"USD", "member-000", "5.00"}); report.Issuers[0] != expected {
+		t.Errorf("issuers %v, expected %v first", report.Issuers, expected)
+	}
 	expected := Supply{"USD", "8000000.00", "7.00", "2.00", "8000005.00"}
 	if report.Supplies[0] != expected || report.Checkpoint.Epoch != 1 || report.AppliedCount+report.RejectedCount != uint64(len(h.entries)) || report.AccountCount != 16 {
 		t.Errorf("expected %+v in epoch 1 with %d entries and 16 accounts, actual %+v", expected, len(h.entries), report)

@@ -19,6 +19,22 @@ type Supply struct {
 	Closing  string `json:"closing"`
 }
 
+// Issuer is the decimal amount of Currency that Member, a current or former issuer, has issued and not redeemed.
+type Issuer struct {
+	Currency    string `json:"currency"`
+	Member      string `json:"member"`
+	Outstanding string `json:"outstanding"`
+}
+
+func listIssuers(head *ledger.Summary) (issuers []Issuer) {
+	for _, currency := range head.Configuration.Currencies {
+		for _, amount := range head.ListIssuerAmounts(&currency) {
+			issuers = append(issuers, Issuer{currency.Code.String(), amount.Member, protocol.FormatAmount(amount.OutstandingMinorUnits, currency.Exponent)})
+		}
+	}
+	return issuers
+}
+
 // sums adds minor units per currency without overflow: the total ever issued can exceed 2^64.
 type sums map[protocol.CurrencyCode]*big.Int
 

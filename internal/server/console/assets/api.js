@@ -11,11 +11,25 @@
  * @property {boolean} is_refusing_submissions
  * @property {{failed?: {member: string, cause: "unreachable" | "not_voting" | "lagging"}[], tolerated_failure_count?: number}} signers
  * @property {{member: string}[]} evidence
+ * @property {GovernanceHealth} governance
  * @property {{ledger_size: number, time: string, slot: number}} checkpoint
  * @property {{tip_count: number, block_count: number, red_block_count: number, tentative_operation_count: number}} dag
  * @property {{epoch: number, view: number, signer_state: string, signer_count: number, reachable_signer_count: number, quorum: number}} finality
  * @property {{connected_count: number, total_count: number}} peers
  */
+
+/**
+ * @typedef {object} GovernanceHealth
+ * @property {number} active_member_count
+ * @property {number} required_vote_count
+ * @property {string[]} unreachable_members
+ * @property {number} unknown_count
+ * @property {number} tolerated_loss_count
+ * @property {{hash: string, proposer: string, expires_at: string, vote_count: number}[]} unvoted_proposals
+ */
+
+/** @typedef {{member: string, cap: string, outstanding: string}} Issuer */
+/** @typedef {{code: string, issuers: Issuer[], former_issuers?: Issuer[]}} Currency */
 
 /**
  * @typedef {object} Block

@@ -1,6 +1,6 @@
 // Says whether the node and the network can finalize payments, and names the members that fail.
 
-/** @import {Peer, Status} from "./api.js" */
+/** @import {GovernanceHealth, Peer, Status} from "./api.js" */
 
 import { createHTML, formatDuration, getElement, updateChildren } from "./dom.js";
 
@@ -52,6 +52,17 @@ function listFailedMembers({ signers, evidence }, peers) {
   );
 }
 
+/** @param {GovernanceHealth} health */
+function describeGovernance(health) {
+  const toleratedCount = health.tolerated_loss_count;
+  return [
+    `A proposal needs ${health.required_vote_count} of ${health.active_member_count} members.`,
+    `Unreachable: ${health.unreachable_members.join(", ") || "none"}.`,
+    toleratedCount < 0 ? `Governance needs ${-toleratedCount} of them.` : `Losing ${toleratedCount + 1} more would end governance.`,
+    health.unknown_count > 0 ? `Not probed yet: ${health.unknown_count}.` : "",
+  ].join(" ");
+}
+
 /** @param {string} state @param {Verdict[]} verdicts @param {string[]} notices */
 function renderVerdicts(state, verdicts, notices) {
   updateChildren(getElement("state"), [createHTML("span", { class: `badge ${state}` }, state)]);
@@ -68,6 +79,7 @@ function renderVerdicts(state, verdicts, notices) {
 
 /** @param {Status} status @param {Peer[]} peers */
 export function renderHealth(status, peers) {
+  getElement("governance").textContent = describeGovernance(status.governance);
   const network = assessNetwork(status);
   const node = assessNode(status, network);
   const notices = [...listFailedMembers(status, peers), ...(status.reason ? [status.reason] : []), ...(status.warnings ?? [])];

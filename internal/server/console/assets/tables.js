@@ -1,13 +1,14 @@
 // The paged tables of the payments desk: balances, payments, and what waits for a decision.
 
-/** @import {Approval, Operation, Position} from "./api.js" */
+/** @import {Approval, Currency, Operation, Position, Status} from "./api.js" */
 
 import { describeError, fetchJSON, getToken } from "./api.js";
 import { createHTML, formatAmount, formatTime, getElement, getInput, updateChildren } from "./dom.js";
 import { describeMemo, drawLink, drawStatus } from "./lookup.js";
 
 /** @typedef {(Node | string)[]} Row */
-/** @typedef {{next_cursor?: string, checkpoint?: {is_current: boolean, time: string}}} Page */
+/** @typedef {{is_current: boolean, time: string}} Checkpoint */
+/** @typedef {{next_cursor?: string, checkpoint?: Checkpoint, reference?: Checkpoint}} Page */
 
 const pageSize = 10;
 
@@ -56,7 +57,8 @@ function createTable(id, emptyText, getPath, listRows) {
       nextCursor = page.next_cursor ?? "";
       // The rows of the last page can vanish, which says nothing about earlier pages.
       if (rows.length === 0 && !nextCursor && cursors.length > 0) return selectPage(cursors.slice(0, -1));
-      if (page.checkpoint?.is_current === false) renderRows(rows, `As of ${formatTime(page.checkpoint.time)} UTC, which is not current.`);
+      const checkpoint = page.checkpoint ?? page.reference;
+      if (checkpoint?.is_current === false) renderRows(rows, `As of ${formatTime(checkpoint.time)} UTC, which is not current.`);
       else renderRows(rows, rows.length === 0 && !nextCursor ? emptyText : "");
     } catch (error) {
       if (requestNumber === requestCount) note.textContent = `Not current. ${describeError(error)}`;
@@ -137,6 +139,28 @@ const tables = [
       page.approvals
         .filter((approval) => approval.status === "waiting")
         .map((approval) => [approval.approval_id, approval.requested_by, ...listPaymentCells(approval.operation)]),
+  ),
+  createTable(
+    "proposals",
+    "No open proposal lacks this member's vote.",
+    () => "status",
+    (/** @type {Status} */ { governance }) =>
+      governance.unvoted_proposals.map((proposal) => [
+        proposal.hash,
+        proposal.proposer,
+        formatTime(proposal.expires_at),
+        `${proposal.vote_count} of ${governance.required_vote_count}`,
+      ]),
+  ),
+  createTable(
+    "issuers",
+    "No currency has an issuer.",
+    () => "network",
+    (/** @type {{currencies: Currency[]}} */ network) =>
+      network.currencies.flatMap(({ code, issuers, former_issuers: formerIssuers = [] }) => [
+        ...issuers.map((issuer) => [issuer.member, code, formatAmount(issuer.cap), formatAmount(issuer.outstanding)]),
+        ...formerIssuers.map((issuer) => [issuer.member, code, "Former issuer", formatAmount(issuer.outstanding)]),
+      ]),
   ),
 ];
 

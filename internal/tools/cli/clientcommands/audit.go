@@ -107,6 +107,9 @@ func describeAudit(report *audit.Report) []field {
 	for _, supply := range report.Supplies {
 		fields = append(fields, field{"Supply " + supply.Currency, fmt.Sprintf("%s = %s opening + %s issued - %s redeemed", supply.Closing, supply.Opening, supply.Issued, supply.Redeemed)})
 	}
+	for _, issuer := range report.Issuers {
+		fields = append(fields, field{"Issuer " + issuer.Currency, fmt.Sprintf("%s has %s outstanding", issuer.Member, issuer.Outstanding)})
+	}
 	return fields
 }
 

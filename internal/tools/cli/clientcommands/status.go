@@ -64,6 +64,7 @@ func describeStatus(status *client.StatusReport) []field {
 		{"Peers", fmt.Sprintf("%d of %d connected", status.Peers.ConnectedCount, status.Peers.TotalCount)},
 		{"Clock offset", fmt.Sprintf("%d ms (positive if this node's clock is behind)", status.ClockOffsetMs)},
 	}
+	fields = append(fields, describeGovernanceHealth(&status.Governance)...)
 	for _, warning := range status.Warnings {
 		fields = append(fields, field{"Warning", warning})
 	}
@@ -91,6 +92,28 @@ func (e *environment) showPeers(command *cobra.Command, apiClient *client.Client
 		rows = append(rows, []string{peer.Member, peer.Region, peer.Address, connection})
 	}
 	return printTable(command.OutOrStdout(), rows)
+}
+
+func describeGovernanceHealth(health *client.GovernanceHealth) []field {
+	if health.ActiveMemberCount == 0 { // The node is of an earlier release.
+		return nil
+	}
+	text := fmt.Sprintf("a proposal needs %d of %d members; unreachable: %s; ",
+		health.RequiredVoteCount, health.ActiveMemberCount, cmp.Or(strings.Join(health.UnreachableMembers, ", "), "none"))
+	if health.ToleratedLossCount < 0 {
+		text += fmt.Sprintf("%d of them must return", -health.ToleratedLossCount)
+	} else {
+		text += fmt.Sprintf("%d more may be lost", health.ToleratedLossCount)
+	}
+	if health.UnknownCount > 0 {
+		text += fmt.Sprintf(" (%d not probed yet)", health.UnknownCount)
+	}
+	fields := []field{{"Governance", text}}
+	for _, proposal := range health.UnvotedProposals {
+		fields = append(fields, field{"Not voted on", fmt.Sprintf("proposal %s by %s, with %d of %d votes, expires at %s",
+			proposal.Hash, proposal.Proposer, proposal.VoteCount, health.RequiredVoteCount, formatTime(proposal.ExpiresAt))})
+	}
+	return fields
 }
 
 func formatSignerHealth(health client.SignerHealth) string {
