@@ -16,3 +16,6 @@ The query is left out, because `reference` is part of a memo.
 An overflow drops and counts records. Refusing requests instead would let a log reader stop payments.
 
 **Cost.** `BenchmarkAccessRecord`, three runs on a busy machine: 2.9, 3.0 and 3.1 µs and 433 bytes allocated per record, or 0.5% of a core at 1,600 requests/s.
+
+**Review.** Two defects were found. A wait of 40 ms is below the 50 ms that the bound of 2 s counts, so a reader that the access log saturates delayed every submission without end.
+Submissions now skip the wait while one write of access records has lasted 50 ms. And only a metric showed drops, which a restart resets, so the log now states their number.

@@ -1,12 +1,11 @@
 # Work that is not merged
 
-Three parts exist only as patches, because they were unfinished or failed fault tests.
+These parts exist only as patches, because they were unfinished or failed fault tests.
 
 | Patch | Applies to | State |
 |---|---|---|
 | [Acknowledged citations](acknowledged-citations.patch) | 8fd884f6 | Commit 65f3942e with its documents and a demotion of late producers. The tests of a late branch and of combined attacks still fail. |
 | [Subscribers](subscribers.patch) | 8fd884f6 | Filtered delivery to plain members. Unfinished, and not tested on real processes. |
-| [Access log, token expiry, governance status and outstanding amounts](access-log.patch) | 65f3942e | Not tested independently. |
 
 ## Why acknowledged citations were reverted
 

@@ -18,7 +18,8 @@ const (
 func newLogQueues(output io.Writer) (logs, accessLogs *logQueue) {
 	shared := fairWriter{output, make(chan struct{}, 1)}
 	logs = newLogQueue(shared)
-	return logs, startLogQueue(chunkWriter{shared}, maxQueuedAccessRecordCount, logs.droppedRecords)
+	logs.accessLogs = startLogQueue(chunkWriter{shared}, maxQueuedAccessRecordCount, logs.droppedRecords)
+	return logs, logs.accessLogs
 }
 
 // newAccessLogger returns a logger to output in the format of logger, or nil if logger omits slog.LevelInfo.

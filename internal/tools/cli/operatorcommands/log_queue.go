@@ -3,6 +3,7 @@ package operatorcommands
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,12 @@ type logQueue struct {
 	batch          [][]byte      // Owned by the queue's goroutine.
 	flushRequests  chan struct{} // Ends the wait for logWriteInterval.
 	syncResumeTime atomic.Pointer[time.Time]
+	// writeStartTime is nil between writes.
+	writeStartTime atomic.Pointer[time.Time]
+	// accessLogs, unless nil, shares the output.
+	accessLogs *logQueue
+	// unreportedDropCount is the number of dropped records that the log does not mention yet.
+	unreportedDropCount atomic.Int64
 
 	slowSyncMutex                      sync.Mutex
 	slowSyncDuration                   time.Duration // The sum since slowSyncStartTime.
@@ -70,7 +77,7 @@ func (q *logQueue) Write(record []byte) (int, error) {
 	select {
 	case q.tasks <- func() { q.batch = append(q.batch, record) }:
 	default:
-		q.droppedRecords.Inc()
+		q.countDrops(1)
 	}
 	return len(record), nil
 }
@@ -79,10 +86,28 @@ func (q *logQueue) writeBatch() {
 	if len(q.batch) == 0 {
 		return
 	}
+	q.writeStartTime.Store(new(time.Now()))
+	defer q.writeStartTime.Store(nil)
 	if _, err := q.output.Write(bytes.Join(q.batch, nil)); err != nil {
-		q.droppedRecords.Add(float64(len(q.batch)))
+		q.countDrops(len(q.batch))
+	} else if count := q.unreportedDropCount.Swap(0); count > 0 {
+		slog.Warn("log records dropped", "record_count", count) // The metric does not outlast a restart.
 	}
 	q.batch = nil
+}
+
+func (q *logQueue) countDrops(recordCount int) {
+	q.droppedRecords.Add(float64(recordCount))
+	q.unreportedDropCount.Add(int64(recordCount))
+}
+
+// hasAccessLogBacklog reports whether the output takes access records more slowly than requests produce them.
+func (q *logQueue) hasAccessLogBacklog() bool {
+	if q.accessLogs == nil {
+		return false
+	}
+	startTime := q.accessLogs.writeStartTime.Load()
+	return startTime != nil && time.Since(*startTime) >= minSlowSyncDuration
 }
 
 // flushRecords waits for the queued records, and reports whether the output took them within timeout.
@@ -105,7 +130,7 @@ func (q *logQueue) flushRecords(timeout time.Duration) bool {
 
 // syncRecords waits for the queued records, unless the output has recently been blocked or slow.
 func (q *logQueue) syncRecords() {
-	if resumeTime := q.syncResumeTime.Load(); resumeTime != nil && time.Now().Before(*resumeTime) {
+	if resumeTime := q.syncResumeTime.Load(); (resumeTime != nil && time.Now().Before(*resumeTime)) || q.hasAccessLogBacklog() {
 		return
 	}
 	startTime := time.Now()

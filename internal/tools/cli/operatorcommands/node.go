@@ -31,7 +31,8 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 		logs, accessLogs := newLogQueues(command.ErrOrStderr())
 		defer func() {
-			isFlushed := logs.flushRecords(logFlushTimeout) && accessLogs.flushRecords(logFlushTimeout)
+			isFlushed := logs.flushRecords(logFlushTimeout) && accessLogs.flushRecords(logFlushTimeout) &&
+				logs.flushRecords(logFlushTimeout) // The access log may have reported drops.
 			if !isFlushed {
 				command.Root().SetErr(io.Discard) // Printing the error would block the exit.
 			}
