@@ -79,6 +79,8 @@ type Parameters struct {
 	MaxMergesetBytes      int   `json:"max_mergeset_bytes"`
 	MaxMergesetOperations int   `json:"max_mergeset_operations"`
 	DefaultLifetimeMs     int64 `json:"default_lifetime_ms"`
+	// AccountPoolMiB is zero for the default. Read it with GetAccountPoolBytes.
+	AccountPoolMiB int `json:"account_pool_mib,omitzero"`
 }
 
 // GetDefaultParameters returns the parameters for ten blocks per second.

@@ -55,6 +55,9 @@ func (p *Parameters) WriteFields(w *canonicaljson.Writer) {
 	w.StartField("max_mergeset_bytes").WriteInt(int64(p.MaxMergesetBytes))
 	w.StartField("max_mergeset_operations").WriteInt(int64(p.MaxMergesetOperations))
 	w.StartField("default_lifetime_ms").WriteInt(p.DefaultLifetimeMs)
+	if w.Version >= Version4 && p.AccountPoolMiB != 0 {
+		w.StartField("account_pool_mib").WriteInt(int64(p.AccountPoolMiB))
+	}
 }
 
 // WriteFields implements canonicaljson.Object.

@@ -14,7 +14,7 @@ type memoryPool struct {
 
 // Only tests change the pools.
 var (
-	accountPool     = memoryPool{tableAccountBytes, 512 << 20, 2}
+	accountPool     = memoryPool{tableAccountBytes, protocol.DefaultAccountPoolMiB << 20, 2} // Read it with getAccountPool.
 	reservationPool = memoryPool{tableReservationBytes, 256 << 20, 8}
 )
 
@@ -30,6 +30,7 @@ type poolUsage struct {
 	guaranteedBytesPerWeight int64
 	// freeBytes is the capacity minus, for each member, the larger of its use and its guarantee.
 	freeBytes int64
+	usedBytes int64 // By all members, before the chain block.
 }
 
 func (e *execution) loadPoolUsage(pool memoryPool) *poolUsage {
@@ -52,6 +53,7 @@ func (s *Summary) computePoolUsage(pool memoryPool) *poolUsage {
 	usage.freeBytes = pool.capacityBytes - usage.guaranteedBytesPerWeight*totalWeight
 	for key, value := range s.Records.IterateTable(pool.table, "") {
 		member := decodeMemberKey(key)
+		usage.usedBytes += int64(decodeNumber(value))
 		usage.freeBytes -= max(0, int64(decodeNumber(value))-usage.guaranteedBytesPerWeight*s.getActiveWeight(member))
 	}
 	return usage
@@ -62,6 +64,31 @@ func (s *Summary) getActiveWeight(member protocol.MemberIndex) int64 {
 		return 0
 	}
 	return int64(s.Configuration.Members[member].GetQuotaWeight())
+}
+
+// getAccountPool returns accountPool with the size that the members have voted for, if any.
+func (s *Summary) getAccountPool() memoryPool {
+	pool := accountPool
+	if parameters := &s.Configuration.Parameters; parameters.AccountPoolMiB != 0 {
+		pool.capacityBytes = parameters.GetAccountPoolBytes()
+	}
+	return pool
+}
+
+// AccountPoolUsage is the use of the account pool by all members and by one.
+type AccountPoolUsage struct {
+	CapacityBytes, UsedBytes int64
+	// MemberLimitBytes is what MemberUsedBytes can reach, unless other members open more accounts.
+	MemberUsedBytes, MemberLimitBytes int64
+}
+
+// GetAccountPoolUsage takes a pass over all members.
+func (s *Summary) GetAccountPoolUsage(member protocol.MemberIndex) AccountPoolUsage {
+	usage := s.computePoolUsage(s.getAccountPool())
+	usedBytes := int64(s.Records.GetNumber(usage.table, encodeMemberKey(member, nil)))
+	guaranteedBytes := usage.guaranteedBytesPerWeight * s.getActiveWeight(member)
+	limitBytes := max(guaranteedBytes, (usage.freeBytes+max(usedBytes, guaranteedBytes))/(usage.freeShareDivisor+1))
+	return AccountPoolUsage{usage.capacityBytes, usage.usedBytes, usedBytes, limitBytes}
 }
 
 // CountFreePoolReservations returns a lower bound of the reservations that member can still open, unless other members open more.

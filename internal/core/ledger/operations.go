@@ -127,7 +127,7 @@ func (e *execution) openAccount(operation *protocol.Operation) protocol.Outcome 
 	if e.branch.loadAccount(&account, operation.Member, operation.CreditAccount) {
 		return protocol.OutcomeAccountExists
 	}
-	isCharged := !e.layer.Configuration.IsVersion2() || e.chargeMemory(accountPool, operation.Member, accountOverheadBytes+len(account.Name))
+	isCharged := !e.layer.Configuration.IsVersion2() || e.chargeMemory(e.layer.getAccountPool(), operation.Member, accountOverheadBytes+len(account.Name))
 	if !isCharged {
 		return protocol.OutcomeMemoryQuotaExceeded
 	}

@@ -85,7 +85,7 @@ func (e *execution) setPolicy(operation *protocol.Operation) protocol.Outcome {
 		value = ""
 	}
 	addedBytes := getPolicySizeBytes(key, value) - getPolicySizeBytes(key, e.layer.Records.GetValue(tablePolicies, key))
-	isCharged := e.chargeMemory(accountPool, operation.Member, addedBytes)
+	isCharged := e.chargeMemory(e.layer.getAccountPool(), operation.Member, addedBytes)
 	if !isCharged {
 		return protocol.OutcomeMemoryQuotaExceeded
 	}

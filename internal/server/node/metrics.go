@@ -108,6 +108,10 @@ func registerGauges(n *node, factory promauto.Factory) {
 	add("checkpoint_age_seconds", "Age of the last committed checkpoint.", func(*snapshot) float64 {
 		return n.getSlotAge(n.state.GetHead().Checkpoint.Slot).Seconds()
 	})
+	add("account_pool_bytes", "Size of the pool for accounts opened after genesis.", func(s *snapshot) float64 { return float64(s.accountPool.CapacityBytes) })
+	add("account_pool_used_bytes", "Use of the account pool by all members.", func(s *snapshot) float64 { return float64(s.accountPool.UsedBytes) })
+	add("account_pool_member_used_bytes", "Use of the account pool by this member.", func(s *snapshot) float64 { return float64(s.accountPool.MemberUsedBytes) })
+	add("account_pool_member_limit_bytes", "What this member's use of the account pool can reach.", func(s *snapshot) float64 { return float64(s.accountPool.MemberLimitBytes) })
 	add("tips", "Tips of the DAG.", func(s *snapshot) float64 { return float64(s.core.TipCount) })
 	add("pending_blocks", "Blocks that wait for a dependency.", func(s *snapshot) float64 { return float64(s.core.Fetching.PendingCount) })
 	add("unfinalized_operations", "Operations above the final block.", func(s *snapshot) float64 { return float64(s.core.Unfinalized.Operations) })

@@ -28,6 +28,7 @@ type statusSnapshot struct {
 	// membershipProblems is computed once for each epoch.
 	epoch              *protocol.Epoch
 	membershipProblems []string
+	accountPool        ledger.AccountPoolUsage
 }
 
 // getAge needs both clocks: the monotonic one stops during a suspend, and the wall clock can step back.
@@ -50,6 +51,9 @@ func (n *node) publishStatus(now time.Time) {
 	if previous != nil && previous.committedHeight == snapshot.committedHeight {
 		snapshot.committedAt = previous.committedAt
 	}
+	if int(n.member) < len(n.state.GetHead().Configuration.Members) {
+		snapshot.accountPool = n.state.GetHead().GetAccountPoolUsage(n.member)
+	}
 	if previous != nil {
 		snapshot.connectivity = previous.connectivity
 	}
@@ -67,7 +71,8 @@ func (n *node) publishStatus(now time.Time) {
 	status = restrictReadOnlyStatus(status, snapshot.epoch)
 	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
-		snapshot.report.Warnings = slices.Concat(snapshot.report.Warnings, snapshot.membershipProblems, snapshot.connectivity.listWarnings())
+		snapshot.report.Warnings = slices.Concat(snapshot.report.Warnings, snapshot.membershipProblems, snapshot.connectivity.listWarnings(),
+			listAccountPoolWarnings(snapshot.accountPool))
 	}
 	if n.status.Store(snapshot); previous != nil && previous.core.State != status.State {
 		n.Logger.Info("state changed", "state", status.State, "reason", snapshot.report.Reason)
