@@ -63,8 +63,11 @@ Six model seeds reported a rejection at a node that had missed the activation or
 | The command waits until the ledger time has advanced by 12 s, the greatest age of a current checkpoint | Right, but slow. It remains only for a node of 0.3.0, which has no barriers. |
 | The node waits for a checkpoint later than the request, and then finalizes a note if it can | Chosen. Token creation already uses that wait. |
 
-Without a note, the barrier relies on the [node's clock](node-clock.md): one that was behind could miss a retry younger than its error. The wait therefore
-adds the clock's tolerance of a second, beyond which a node steps to the signers' time. The response is now a checkpoint.
+Without a note, the barrier first relied on the [node's clock](node-clock.md): one that was behind could miss a retry younger than its error. Adding the clock's
+tolerance of a second left that open for a node that measures too few signers to correct its time. The checkpoint must now be later than the request by the measured
+clocks of a quorum of signers, each with its error bound. The quorum of any earlier checkpoint shares an honest signer with them, so the node's own clock does not matter.
+A plain member dials the signers that it lacks. Asking a quorum for their latest certificates would prove the same, but needs a message that 0.3.0 does not answer.
+The response is now a checkpoint.
 A result of version 3 has no `retry_id`, so such a plan reads its whole history again. The new scenarios also showed that a run did not wait for the decision on a
 reserved retry that it had found after the barrier.
 

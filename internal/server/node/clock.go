@@ -35,6 +35,27 @@ func (n *node) runClock(ctx context.Context) error {
 	}
 }
 
+// WaitForNewCheckpoint implements api.NodeView.
+func (n *node) WaitForNewCheckpoint(ctx context.Context) error {
+	referenceTime := n.clock.GetReferenceTime()
+	var dialedAt time.Time
+	for {
+		head, epoch := n.state.GetHead(), n.network.GetPeerEpoch()
+		slotTime := n.network.GetSlotTime(head.Checkpoint.Slot)
+		missingCount := n.clock.CountMissingBarrierSigners(epoch, n.self, n.transport.ListClockSamples(), referenceTime, slotTime)
+		if missingCount == 0 {
+			return nil
+		}
+		if time.Since(dialedAt) >= signerDialInterval { // A plain member is connected to only some signers.
+			dialedAt = time.Now()
+			n.transport.DialUnconnectedSigners(missingCount)
+		}
+		if err := n.state.WaitForCommit(ctx, head.Height); err != nil {
+			return err
+		}
+	}
+}
+
 // getSlotAge returns the time since the start of slot.
 func (n *node) getSlotAge(slot protocol.Slot) time.Duration {
 	return n.clock.GetTime().Sub(n.network.GetSlotTime(slot))

@@ -14,7 +14,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
@@ -139,18 +138,6 @@ func (n *node) listFormerTokenPeerKeys(since time.Time) (keys []protocol.PublicK
 	return slices.DeleteFunc(keys, func(key protocol.PublicKey) bool {
 		return slices.Contains(activeKeys, key) || slices.Contains(loadedKeys, key.String())
 	})
-}
-
-// WaitForNewCheckpoint implements api.NodeView.
-func (n *node) WaitForNewCheckpoint(ctx context.Context) error {
-	head := n.state.GetHead()
-	latestSignerTime := n.clock.GetTime().Add(clock.Tolerance)
-	for startSlot := max(head.Checkpoint.Slot, n.network.GetSlotAt(latestSignerTime)); head.Checkpoint.Slot <= startSlot; head = n.state.GetHead() {
-		if err := n.state.WaitForCommit(ctx, head.Height); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // isTrustedTokenPeer reports whether peer, a node of the member, may exchange tokens. An administration key that
