@@ -157,6 +157,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 
 - [Devnets and network emulation](devnet.md)
 - [Real packets in the lab](real-packets.md)
+- [Ordinary packets on separate machines](separate-machines.md)
 - [The simulator](simulator.md)
 - [CPU and bandwidth in the simulator](simulator-costs.md)
 - [Adversaries that also run on real nodes](adversaries.md)
