@@ -69,7 +69,11 @@ func (c *connection) findDatagramAddress() (netip.AddrPort, error) {
 		address, err := netip.ParseAddrPort(text)
 		return err == nil && address.Addr() == remote.Addr().Unmap()
 	})
-	return netip.ParseAddrPort(addresses[max(0, connectedIndex)])
+	address, err := net.ResolveUDPAddr("udp", addresses[max(0, connectedIndex)]) // With a Config.Dial, it can still be a host name.
+	if err != nil {
+		return remote, err
+	}
+	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port()), nil
 }
 
 // openDatagramSession runs once per connection, because a second session would have the same keys.

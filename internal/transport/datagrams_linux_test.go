@@ -15,15 +15,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/transport/datagram"
 )
 
-// startDatagramPair starts members 0 and 1 at their registered addresses. Only member 0 dials.
+// startDatagramPair starts members 0 and 1 at their registered addresses, which are host names. Only member 0 dials.
 func startDatagramPair(t *testing.T, adjustSender, adjustRecipient func(*Config)) (sender, recipient *testNode) {
 	cluster, ports := newTestCluster(t, 4, 4, 4), loopback.NewPortReservations()
 	t.Cleanup(ports.ReleaseAll)
 	members := cluster.genesis.Configuration.Members
 	for index := range members {
-		var err error
-		members[index].Address, err = ports.ReserveFreeAddress()
+		address, err := ports.ReserveFreeAddress()
 		require.NoError(t, err)
+		members[index].Address = strings.Replace(address, "127.0.0.1", "localhost", 1)
 	}
 	enableDatagrams := func(config *Config) {
 		config.ListenAddress, config.Dial = members[config.Self].Address, nil
