@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -24,20 +25,18 @@ var balanceColumns = []csvtable.Column{{Name: "member"}, {Name: "account"}, {Nam
 // canonical file does not depend on how the input was ordered or saved.
 type Balances struct {
 	// Currencies holds the declared currencies, then the added ones in order of code.
-	Currencies  []protocol.Currency
-	memberNames []string
-	rows        []balanceRow
-	supply      map[protocol.CurrencyCode]uint64
+	Currencies []protocol.Currency
+	rowCount   int
+	canonical  spool
+	supply     map[protocol.CurrencyCode]uint64
 }
 
-type balanceRow struct {
-	account   string
-	balance   uint64
-	rowNumber uint32
-	member    protocol.MemberIndex
-	currency  protocol.CurrencyCode
-	exponent  uint8
-}
+// A row is sorted as its key, which is the member, the account and a zero byte, followed by its value.
+const (
+	memberSizeBytes = 2
+	// The value is the row's number (8 bytes), the balance (8), the exponent (1) and the currency (3).
+	rowValueSizeBytes = 20
+)
 
 // BalanceRules says what a balances file may contain.
 type BalanceRules struct {
@@ -75,14 +74,20 @@ func ReadBalancesFile(path string, rules BalanceRules) (*Balances, error) {
 	return balances, nil
 }
 
-// ReadBalances reads CSV in any form that csvtable accepts. A row's number is its line.
+// ReadBalances reads CSV in any form that csvtable accepts. A row's number is its line. Its memory is bounded: a large
+// file needs about twice its size in the directory for temporary files.
 func ReadBalances(file io.Reader, rules BalanceRules) (*Balances, error) {
+	return readBalances(file, rules, defaultChunkSizeBytes)
+}
+
+func readBalances(file io.Reader, rules BalanceRules, chunkSizeBytes int) (*Balances, error) {
 	reader, err := csvtable.NewReader(file, balanceColumns)
 	if err != nil {
 		return nil, err
 	}
 	parser := &balanceParser{
-		Balances: Balances{Currencies: slices.Clone(rules.Currencies), memberNames: rules.MemberNames, supply: map[protocol.CurrencyCode]uint64{}}, reader: reader,
+		Balances: Balances{Currencies: slices.Clone(rules.Currencies), canonical: spool{maxMemoryBytes: chunkSizeBytes}, supply: map[protocol.CurrencyCode]uint64{}},
+		reader:   reader, sorter: rowSorter{chunkSizeBytes: chunkSizeBytes, sorted: spool{maxMemoryBytes: chunkSizeBytes}},
 		addsCurrencies: rules.AddsCurrencies, members: map[string]protocol.MemberIndex{},
 	}
 	for index, name := range rules.MemberNames {
@@ -99,14 +104,14 @@ func ReadBalances(file io.Reader, rules BalanceRules) (*Balances, error) {
 			return nil, fmt.Errorf("row %d: %w", row.Number, err)
 		}
 	}
-	if len(parser.rows) == 0 {
+	if parser.rowCount == 0 {
 		return nil, errors.New("the file has a header but no row; omit --balances to start without it")
 	}
 	if !reader.HasFinalLineEnding() {
-		return nil, fmt.Errorf("row %d has no line ending, so the file may be truncated; if it is complete, end that line", parser.rows[len(parser.rows)-1].rowNumber)
+		return nil, fmt.Errorf("row %d has no line ending, so the file may be truncated; if it is complete, end that line", parser.lastRowNumber)
 	}
 	slices.SortFunc(parser.Currencies[len(rules.Currencies):], compareCurrencies)
-	return &parser.Balances, parser.sortRows()
+	return &parser.Balances, parser.writeSortedRows(rules.MemberNames)
 }
 
 type balanceParser struct {
@@ -114,6 +119,9 @@ type balanceParser struct {
 	reader         *csvtable.Reader
 	addsCurrencies bool
 	members        map[string]protocol.MemberIndex
+	sorter         rowSorter
+	buffer         []byte
+	lastRowNumber  int
 }
 
 func (p *balanceParser) parseRow(cells []string, rowNumber int) error {
@@ -138,8 +146,11 @@ func (p *balanceParser) parseRow(cells []string, rowNumber int) error {
 		return fmt.Errorf("the balances in %s add up to more than 2^64 - 1 minor units", currency.Code)
 	}
 	p.supply[currency.Code] = supply
-	p.rows = append(p.rows, balanceRow{strings.Clone(account), balance, uint32(rowNumber), member, currency.Code, currency.Exponent})
-	return nil
+	p.rowCount, p.lastRowNumber = p.rowCount+1, rowNumber
+	row := append(append(binary.BigEndian.AppendUint16(p.buffer[:0], uint16(member)), account...), 0)
+	row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(row, uint64(rowNumber)), balance)
+	p.buffer = append(append(row, currency.Exponent), currency.Code[:]...)
+	return p.sorter.addRow(p.buffer)
 }
 
 func (p *balanceParser) findCurrency(code string) (protocol.Currency, error) {
@@ -156,31 +167,33 @@ func (p *balanceParser) findCurrency(code string) (protocol.Currency, error) {
 
 func compareCurrencies(a, b protocol.Currency) int { return bytes.Compare(a.Code[:], b.Code[:]) }
 
-func (p *balanceParser) sortRows() error {
-	slices.SortFunc(p.rows, func(a, b balanceRow) int {
-		return cmp.Or(cmp.Compare(a.member, b.member), strings.Compare(a.account, b.account), cmp.Compare(a.rowNumber, b.rowNumber))
-	})
-	for index := 1; index < len(p.rows); index++ {
-		if previous, row := p.rows[index-1], p.rows[index]; previous.member == row.member && previous.account == row.account {
-			return fmt.Errorf("row %d: account %q of %s is already in row %d", row.rowNumber, row.account, p.memberNames[row.member], previous.rowNumber)
+// writeSortedRows fills p.canonical, unless an account is repeated.
+func (p *balanceParser) writeSortedRows(memberNames []string) error {
+	writer := bufio.NewWriterSize(&p.canonical, spoolBufferBytes)
+	var previousKey []byte
+	var previousNumber uint64
+	err := p.sorter.visitRows(func(row []byte) error {
+		key, value := row[:len(row)-rowValueSizeBytes], row[len(row)-rowValueSizeBytes:]
+		member, account, number := memberNames[binary.BigEndian.Uint16(key)], key[memberSizeBytes:len(key)-1], binary.BigEndian.Uint64(value)
+		if bytes.Equal(key, previousKey) {
+			return fmt.Errorf("row %d: account %q of %s is already in row %d", number, account, member, previousNumber)
 		}
-	}
-	return nil
+		previousKey, previousNumber = append(previousKey[:0], key...), number
+		_, err := fmt.Fprintf(writer, "%s,%s,%s,%s\n", member, account, value[17:], protocol.FormatAmount(binary.BigEndian.Uint64(value[8:]), value[16]))
+		return err
+	})
+	return cmp.Or(err, writer.Flush())
 }
 
 // WriteCanonical writes the file that genesis binds and that nodes read.
 func (b *Balances) WriteCanonical(file io.Writer) error {
-	writer := bufio.NewWriterSize(file, 1<<20)
-	fmt.Fprintln(writer, protocol.BalancesHeader)
-	for _, row := range b.rows {
-		fmt.Fprintf(writer, "%s,%s,%s,%s\n", b.memberNames[row.member], row.account, row.currency[:], protocol.FormatAmount(row.balance, row.exponent))
-	}
-	return writer.Flush() // It returns the first error of any write.
+	_, err := io.Copy(file, io.MultiReader(strings.NewReader(protocol.BalancesHeader+"\n"), b.canonical.newReader(0, b.canonical.sizeBytes)))
+	return err
 }
 
 // DescribeTotals returns the number of accounts and the sum of each currency.
 func (b *Balances) DescribeTotals() string {
-	parts := []string{fmt.Sprintf("%d accounts", len(b.rows))}
+	parts := []string{fmt.Sprintf("%d accounts", b.rowCount)}
 	for _, currency := range b.Currencies {
 		parts = append(parts, fmt.Sprintf("%s %s", protocol.FormatAmount(b.supply[currency.Code], currency.Exponent), currency.Code))
 	}
