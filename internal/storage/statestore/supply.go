@@ -11,10 +11,7 @@ import (
 // certificate covers only the balances that its blocks changed, and the savepoint's checksums only what reached the
 // file. Nothing may commit meanwhile.
 func (s *Store) checkSupply() error {
-	head, sums := s.GetHead(), map[protocol.CurrencyCode]uint64{}
-	for account := range s.accounts.IterateAccounts() {
-		sums[account.Currency] += account.Balance
-	}
+	head, sums := s.GetHead(), s.accounts.SumBalances()
 	for creditor := range head.Configuration.Members {
 		for reservation := range head.Records.IterateReservations(protocol.MemberIndex(creditor), 0) {
 			sums[reservation.Currency] += reservation.Amount

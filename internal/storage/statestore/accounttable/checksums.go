@@ -29,6 +29,21 @@ var byteWeights = func() (weights [checksumBlockSizeBytes]uint32) {
 // replaces, and keeps the evidence of an earlier error.
 type blockChecksums []uint32
 
+func computeBlockChecksum(block []byte) (checksum uint32) {
+	for index, weight := range byteWeights[:len(block)] {
+		checksum += uint32(block[index]) * weight
+	}
+	return checksum
+}
+
+func computeChecksums(records []byte) blockChecksums {
+	checksums := make(blockChecksums, 0, len(records)/checksumBlockSizeBytes+1)
+	for block := range slices.Chunk(records, checksumBlockSizeBytes) {
+		checksums = append(checksums, computeBlockChecksum(block))
+	}
+	return checksums
+}
+
 // addBytes includes data, which is at offset of the records.
 func (c *blockChecksums) addBytes(offset int, data []byte) {
 	for len(*c)*checksumBlockSizeBytes < offset+len(data) {
@@ -49,10 +64,7 @@ func (c *blockChecksums) removeBytes(offset int, data []byte) {
 // verifyRange checks the blocks that overlap records[start:end].
 func (c *blockChecksums) verifyRange(records []byte, start, end int) error {
 	for start -= start % checksumBlockSizeBytes; start < min(end, len(records)); start += checksumBlockSizeBytes {
-		var actual uint32
-		for index, value := range records[start:min(start+checksumBlockSizeBytes, len(records))] {
-			actual += uint32(value) * byteWeights[index]
-		}
+		actual := computeBlockChecksum(records[start:min(start+checksumBlockSizeBytes, len(records))])
 		if expected := (*c)[start/checksumBlockSizeBytes]; actual != expected {
 			return fmt.Errorf("%w: the records at offset %d of a shard have the checksum %08x, expected %08x", ErrMemoryCorrupt, start, actual, expected)
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
@@ -27,25 +26,40 @@ func (t *Table) WriteImage(output io.Writer) (digest uint64, _ error) {
 
 // ReadImage returns the table that WriteImage wrote.
 func ReadImage(input io.Reader) (*Table, error) {
-	return Build(func(addAccount func(ledger.AccountChange)) (err error) {
+	return buildTable(func(table *Table) (err error) {
 		var frame []byte
 		for {
 			if frame, err = durablefile.ReadFrame(input, frame); err != nil || len(frame) == 0 {
 				return err
 			}
-			if err := decodeRecords(frame, addAccount); err != nil {
+			if err := table.appendFrame(frame); err != nil {
 				return err
 			}
 		}
 	})
 }
 
-func decodeRecords(data record, addAccount func(ledger.AccountChange)) error {
-	for ; len(data) > 0; data = data[data.getSize():] {
+// appendFrame copies each span of records that share a shard at once.
+func (t *Table) appendFrame(frame []byte) error {
+	var current *shard
+	spanOffset := 0
+	endSpan := func(offset int) {
+		if current != nil {
+			copy(current.extendRecords(offset-spanOffset), frame[spanOffset:])
+		}
+		spanOffset = offset
+	}
+	for offset := 0; offset < len(frame); offset += record(frame[offset:]).getSize() {
+		data := record(frame[offset:])
 		if len(data) < nameOffset || len(data) < data.getSize() {
 			return fmt.Errorf("%w: a frame ends with a partial account of %d bytes", durablefile.ErrCorrupt, len(data))
 		}
-		addAccount(ledger.AccountChange{Member: data.getMember(), Name: data.getName(), Account: data.getAccount()})
+		if next := t.getShard(data.getMember(), data.getName()); next != current {
+			endSpan(offset)
+			current = next
+		}
+		current.count++
 	}
+	endSpan(len(frame))
 	return nil
 }

@@ -28,12 +28,14 @@ func (r record) getMember() protocol.MemberIndex {
 	return protocol.MemberIndex(binary.LittleEndian.Uint16(r[memberOffset:]))
 }
 
+func (r record) getLetters() uint16 { return binary.LittleEndian.Uint16(r[currencyOffset:]) }
+
+func decodeCurrency(letters uint16) protocol.CurrencyCode {
+	return protocol.CurrencyCode{'@' | byte(letters>>10), '@' | byte(letters>>5&31), '@' | byte(letters&31)}
+}
+
 func (r record) getAccount() ledger.Account {
-	letters := binary.LittleEndian.Uint16(r[currencyOffset:])
-	return ledger.Account{
-		Currency: protocol.CurrencyCode{'@' | byte(letters>>10), '@' | byte(letters>>5&31), '@' | byte(letters&31)},
-		Balance:  binary.LittleEndian.Uint64(r),
-	}
+	return ledger.Account{Currency: decodeCurrency(r.getLetters()), Balance: binary.LittleEndian.Uint64(r)}
 }
 
 func (r record) setAccount(account ledger.Account) {
@@ -108,9 +110,9 @@ func (s *shard) setSlot(index int, hash uint64, offset int) {
 	s.slots[index] = uint32(hash)&^s.offsetMask | uint32(offset+1)
 }
 
-// appendRecord adds a record without indexing it, and returns its offset.
-func (s *shard) appendRecord(member protocol.MemberIndex, name []byte, account ledger.Account) int {
-	offset, end := len(s.records), len(s.records)+nameOffset+len(name)
+// extendRecords adds sizeBytes to the records, and returns them.
+func (s *shard) extendRecords(sizeBytes int) []byte {
+	offset, end := len(s.records), len(s.records)+sizeBytes
 	if end > cap(s.records) {
 		// The unused half is not resident.
 		grown := append(offheap.Allocate[byte](2 * end)[:0], s.records...)
@@ -118,11 +120,16 @@ func (s *shard) appendRecord(member protocol.MemberIndex, name []byte, account l
 		s.records = grown
 	}
 	s.records = s.records[:end]
-	added := record(s.records[offset:])
+	return s.records[offset:]
+}
+
+// appendRecord adds a record without its checksum and its slot, and returns its offset.
+func (s *shard) appendRecord(member protocol.MemberIndex, name []byte, account ledger.Account) int {
+	offset := len(s.records)
+	added := record(s.extendRecords(nameOffset + len(name)))
 	added.setAccount(account)
 	binary.LittleEndian.PutUint16(added[memberOffset:], uint16(member))
 	added[nameSizeOffset] = byte(copy(added[nameOffset:], name))
-	s.checksums.addBytes(offset, added)
 	s.count++
 	return offset
 }

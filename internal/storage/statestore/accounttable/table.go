@@ -4,12 +4,17 @@
 package accounttable
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -44,22 +49,36 @@ func (e *DuplicateError) Error() string {
 	return fmt.Sprintf("account %q of member %d occurs twice", e.Name, e.Member)
 }
 
-// Build returns a table of the accounts that load adds. It indexes them afterwards, one shard at a
-// time, which stays in the processor's cache.
+// Build returns a table of the accounts that load adds.
 func Build(load func(addAccount func(ledger.AccountChange)) error) (*Table, error) {
-	table := &Table{seed: maphash.MakeSeed()}
-	err := load(func(change ledger.AccountChange) {
-		table.getShard(change.Member, change.Name).appendRecord(change.Member, change.Name, change.Account)
+	return buildTable(func(table *Table) error {
+		return load(func(change ledger.AccountChange) {
+			table.getShard(change.Member, change.Name).appendRecord(change.Member, change.Name, change.Account)
+		})
 	})
+}
+
+// buildTable returns a table of the records that load appends to its shards. It computes their checksums and indexes
+// afterwards, on every core and one shard at a time, which stays in the processor's cache.
+func buildTable(load func(*Table) error) (*Table, error) {
+	table := &Table{seed: maphash.MakeSeed()}
+	err := load(table)
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	var errs [shardCount]error
 	for index := 0; index < shardCount && err == nil; index++ {
-		shard := &table.shards[index]
-		if duplicate := shard.rebuildIndex(table); duplicate != nil {
-			err = &DuplicateError{duplicate.getMember(), string(duplicate.getName())}
-		}
-		table.count.Add(int64(shard.count))
-		table.recordBytes.Add(int64(len(shard.records)))
+		workers.Go(func() error {
+			shard := &table.shards[index]
+			shard.checksums = computeChecksums(shard.records)
+			if duplicate := shard.rebuildIndex(table); duplicate != nil {
+				errs[index] = &DuplicateError{duplicate.getMember(), string(duplicate.getName())}
+			}
+			table.count.Add(int64(shard.count))
+			table.recordBytes.Add(int64(len(shard.records)))
+			return nil
+		})
 	}
-	if err != nil {
+	if err = cmp.Or(err, workers.Wait(), cmp.Or(errs[:]...)); err != nil {
 		table.Release()
 		return nil, err
 	}
@@ -116,7 +135,8 @@ func (t *Table) setAccount(shard *shard, hash uint64, change *ledger.AccountChan
 		shard.updateRecord(found, change.Account)
 		return
 	}
-	if offset := shard.appendRecord(change.Member, change.Name, change.Account); shard.needsNewIndex() {
+	offset := shard.appendRecord(change.Member, change.Name, change.Account)
+	if shard.checksums.addBytes(offset, shard.records[offset:]); shard.needsNewIndex() {
 		shard.rebuildIndex(t)
 	} else {
 		shard.setSlot(index, hash, offset)
@@ -156,6 +176,22 @@ func (t *Table) IterateAccounts() iter.Seq[ledger.AccountChange] {
 			}
 		}
 	}
+}
+
+// SumBalances returns the total of each currency, modulo 2^64. It must not run concurrently with Apply.
+func (t *Table) SumBalances() map[protocol.CurrencyCode]uint64 {
+	sums, sumsByLetters := map[protocol.CurrencyCode]uint64{}, make([]uint64, 1<<16)
+	for index := range t.shards {
+		for _, current := range iterateRecords(t.shards[index].records) {
+			sumsByLetters[current.getLetters()] += binary.LittleEndian.Uint64(current)
+		}
+	}
+	for letters, sum := range sumsByLetters {
+		if sum > 0 {
+			sums[decodeCurrency(uint16(letters))] += sum
+		}
+	}
+	return sums
 }
 
 // GetCount returns the number of accounts.

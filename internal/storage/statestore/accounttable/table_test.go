@@ -106,7 +106,12 @@ func FuzzDecodeRecords(f *testing.F) {
 	f.Add([]byte("12345678abcd\x03usd"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		sizeBytes := 0
-		err := decodeRecords(data, func(change ledger.AccountChange) { sizeBytes += nameOffset + len(change.Name) })
+		table := &Table{}
+		defer table.Release()
+		err := table.appendFrame(data)
+		for index := range table.shards {
+			sizeBytes += len(table.shards[index].records)
+		}
 		if (err == nil) != (sizeBytes == len(data)) {
 			t.Fatalf("decoded %d of %d bytes with error %v", sizeBytes, len(data), err)
 		}
