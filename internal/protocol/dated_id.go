@@ -28,3 +28,19 @@ func SetIDTime(id OperationID, timeMs int64) OperationID {
 	id[8] = id[8]&0x3f | 0x80
 	return id
 }
+
+// GetMarkerBase returns one key for both k and k.ToggleExpiryMarker(): the one whose UUID version is below 8.
+func (k OperationKey) GetMarkerBase() OperationKey {
+	if k.ID.Version() >= 8 {
+		return k.ToggleExpiryMarker()
+	}
+	return k
+}
+
+// GetTimeMs returns the Unix time of the key's ID, or 0 if that is not dated.
+func (k OperationKey) GetTimeMs() int64 {
+	if timeMs, isDated := GetIDTimeMs(k.ID); isDated {
+		return timeMs
+	}
+	return 0
+}

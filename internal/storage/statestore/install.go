@@ -118,6 +118,7 @@ func (s *Store) getIDIndexConfig(coverage *Coverage, windowStart protocol.Slot) 
 	return idindex.Config{
 		FS: s.config.FS, Directory: s.getPath(coverage.getIDIndexName()), MemtableEntryCount: s.limits.memtableEntryCount, MaxFilterSizeBytes: s.config.MaxIDFilterSizeBytes,
 		FirstPosition: coverage.FirstIndexedPosition, WindowStart: windowStart,
+		NeedsFormat1: func() bool { return s.config.Network.GetCurrentEpoch().IsReadOnly() },
 	}
 }
 

@@ -35,16 +35,22 @@ func BenchmarkImport(b *testing.B) {
 	}
 }
 
-func TestImportedWindowHasSmallFiltersAndStartsNoLargeMerge(t *testing.T) {
+func TestImportedWindowHasSmallFiltersAndStartsOneLargeMerge(t *testing.T) {
 	const windowEntryCount, runEntryCount = 24 * 3600 * 8000, (1 + bulkMergeRatio) * MaxMemtableEntryCount
 	var runs []*run
 	for position := uint64(0); position < windowEntryCount; position += runEntryCount {
-		runs = append(runs, &run{runFooter: runFooter{Positions: positionRange{position, position + runEntryCount}}, filter: &filter{}})
+		runs = append(runs, newFilteredRun(position, position+runEntryCount))
 	}
-	if inputs := selectMergeInputs(runs, mergeRatio); inputs != nil {
-		t.Errorf("expected no merge of the imported runs, actual %d inputs", len(inputs))
+	var mergingEntryCount uint64
+	for _, inputs := range selectMerges(runs, mergeRatio) {
+		mergingEntryCount += uint64(len(inputs)) * runEntryCount
 	}
-	if actual := 8 * getFilterSize(runEntryCount) / runEntryCount; actual != largeRunBitsPerEntry {
+	if mergingEntryCount > windowEntryCount/windowShareDivisor {
+		t.Errorf("expected at most a quarter of the imported IDs in merges, actual %d", mergingEntryCount)
+	}
+	writer := runWriter{runFooter: runs[0].runFooter}
+	writer.planFilters(0)
+	if actual := 8 * writer.shapes[classUndated].getSizeBytes() / runEntryCount; actual != largeRunBitsPerEntry {
 		t.Errorf("expected %d bits per entry, actual %d", largeRunBitsPerEntry, actual)
 	}
 }

@@ -1,9 +1,6 @@
 package idindex
 
-import (
-	"errors"
-	"slices"
-)
+import "slices"
 
 const (
 	// A run merges with the newer runs after it once they have mergeRatio times its entries. An ID is
@@ -11,40 +8,53 @@ const (
 	mergeRatio = 3
 	// bulkMergeRatio spares a bulk load most of those rewrites, and still bounds the number of runs.
 	bulkMergeRatio = 31
-	// maxWindowRunEntryCount bounds a run in the duplicate window, because its whole filter stays in
-	// memory until its last ID leaves the window. The merged runs of a bulk load must be too large to merge
-	// again: they would all merge at once, and double the memory of the filters.
-	maxWindowRunEntryCount = 96 << 20
+	// A run in the duplicate window has at most one part in windowShareDivisor of the window's IDs, because its whole
+	// filter stays in memory until its last ID leaves the window. The number of large runs thus does not depend on the rate.
+	windowShareDivisor = 4
+	// maxConcurrentEntryCount is the least such limit. Of the larger merges in the window, one runs at a time,
+	// because each holds one more filter.
+	maxConcurrentEntryCount = 96 << 20
 )
 
 // flushMemtables turns the frozen memtables into runs, oldest first, until none is left.
 func (i *Index) flushMemtables(oldest *memtable) error {
 	for oldest != nil {
-		positions := positionRange{oldest.firstPosition, oldest.getEndPosition()}
-		written, err := i.writeRun(positions, oldest.entries[len(oldest.entries)-1].getConsumption().Slot, func(writer *runWriter) error {
-			for hash, current := range oldest.iterateInRunOrder(i.hashKey) {
-				if err := writer.addEntry(hash, current); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+		written, err := i.writeMemtable(oldest)
 		if err != nil {
 			return err
 		}
 		flushed := oldest
-		i.mutex.Lock()
-		i.runs, i.memtables = append(i.runs, written), slices.Delete(i.memtables, 0, 1)
-		if oldest = nil; len(i.memtables) > 1 {
-			oldest = i.memtables[0]
-		}
-		i.startMergesLocked()
-		i.changed.Broadcast()
-		i.mutex.Unlock()
+		i.updateRuns(func() {
+			i.runs, i.memtables = append(i.runs, written), slices.Delete(i.memtables, 0, 1)
+			if oldest = nil; len(i.memtables) > 1 {
+				oldest = i.memtables[0]
+			}
+			i.startMergesLocked()
+			i.changed.Broadcast()
+		})
 		flushed.releaseMemory()
 		i.limitFilterMemory()
 	}
 	return nil
+}
+
+func (i *Index) writeMemtable(table *memtable) (*run, error) {
+	writer := i.newRunWriter(positionRange{table.firstPosition, table.getEndPosition()}, table.entries[len(table.entries)-1].getConsumption().Slot)
+	if i.isInWindow(writer.LastSlot) {
+		var datedCount uint64
+		for index := range table.entries {
+			datedCount += uint64(getKeyBound(table.entries[index].getKey()).getClass())
+		}
+		writer.planFilters(datedCount)
+	}
+	return i.writeRun(writer, func() error {
+		for hash, current := range table.iterateInRunOrder(i.hashKey) {
+			if err := writer.addEntry(hash, current); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // startMergesLocked starts every merge that is due. Each has its own goroutine, so small runs do not
@@ -54,118 +64,61 @@ func (i *Index) startMergesLocked() {
 	if i.config.IsBulkLoad {
 		ratio = bulkMergeRatio
 	}
-	for first := range i.runs {
-		if inputs := selectMergeInputs(i.runs[first:], ratio); inputs != nil {
-			for _, input := range inputs {
-				input.isMerging = true
+	for _, inputs := range selectMerges(i.runs, ratio) {
+		started := i.newMerge(inputs)
+		started.planFiltersLocked()
+		i.startMergeLocked(started)
+	}
+}
+
+func (i *Index) startMergeLocked(started *merge) {
+	for _, input := range started.inputs {
+		input.isMerging = true
+	}
+	i.startTaskLocked(func() error { return i.completeMerge(started) })
+}
+
+// selectMerges returns the inputs of each merge that is due.
+func selectMerges(runs []*run, ratio uint64) (merges [][]*run) {
+	var windowEntryCount, mergingEntryCount uint64
+	for _, current := range runs {
+		if current.hasFilters() {
+			if windowEntryCount += current.Positions.getCount(); current.isMerging {
+				mergingEntryCount += current.Positions.getCount()
 			}
-			i.startTaskLocked(func() error { return i.mergeRuns(inputs) })
 		}
 	}
+	for len(runs) > 0 {
+		inputs, entryCount := selectMergeInputs(runs, ratio, max(maxConcurrentEntryCount, windowEntryCount/windowShareDivisor))
+		if isLarge := runs[0].hasFilters() && entryCount > maxConcurrentEntryCount; inputs == nil || (isLarge && mergingEntryCount > maxConcurrentEntryCount) {
+			runs = runs[1:]
+			continue
+		}
+		if runs[0].hasFilters() {
+			mergingEntryCount += entryCount
+		}
+		merges, runs = append(merges, inputs), runs[len(inputs):]
+	}
+	return merges
 }
 
 // selectMergeInputs returns the prefix of runs to merge, or nil.
-func selectMergeInputs(runs []*run, ratio uint64) []*run {
-	isInWindow, count, totalEntryCount := runs[0].filter != nil, 0, uint64(0)
+func selectMergeInputs(runs []*run, ratio, maxWindowEntryCount uint64) (inputs []*run, entryCount uint64) {
+	isInWindow, count := runs[0].hasFilters(), 0
 	for _, next := range runs {
-		if next.isMerging || (next.filter != nil) != isInWindow || (isInWindow && totalEntryCount+next.Positions.getCount() > maxWindowRunEntryCount) {
+		if next.isMerging || next.hasFilters() != isInWindow {
 			break
 		}
-		count, totalEntryCount = count+1, totalEntryCount+next.Positions.getCount()
-	}
-	if totalEntryCount < (1+ratio)*runs[0].Positions.getCount() {
-		return nil
-	}
-	return slices.Clone(runs[:count])
-}
-
-func (i *Index) mergeRuns(inputs []*run) error {
-	last := inputs[len(inputs)-1]
-	merged, err := i.writeRun(positionRange{inputs[0].Positions.First, last.Positions.End}, last.LastSlot,
-		func(writer *runWriter) error { return mergeEntries(inputs, writer) })
-	if err != nil {
-		return err
-	}
-	i.mutex.Lock()
-	first := slices.Index(i.runs, inputs[0])
-	i.runs = slices.Replace(i.runs, first, first+len(inputs), merged)
-	var released []*filter
-	for _, input := range inputs {
-		released, input.filter = append(released, input.filter), nil
-	}
-	i.startMergesLocked()
-	i.mutex.Unlock()
-	i.freeFilters(released)
-	i.limitFilterMemory()
-	// A crash may leave some inputs. Open removes them, because merged covers their positions.
-	for _, input := range inputs {
-		err = errors.Join(err, input.releaseResources(), i.config.FS.Remove(input.path))
-	}
-	return err
-}
-
-func mergeEntries(inputs []*run, writer *runWriter) error {
-	var cursors []*runCursor
-	for _, input := range inputs {
-		cursor := &runCursor{run: input, buffer: make([]byte, min(streamPageCount, input.PageCount)*pageSizeBytes)}
-		if err := cursor.advanceEntry(); err != nil {
-			return err
-		}
-		cursors = append(cursors, cursor)
-	}
-	for len(cursors) > 0 {
-		lowestIndex, lowestHash := 0, cursors[0].hash
-		for index, cursor := range cursors {
-			if cursor.hash < lowestHash {
-				lowestIndex, lowestHash = index, cursor.hash
+		if isInWindow && entryCount+next.Positions.getCount() > maxWindowEntryCount {
+			if ratio == mergeRatio {
+				ratio = 1 // The prefix cannot grow further.
 			}
+			break
 		}
-		lowest := cursors[lowestIndex]
-		if err := writer.addEntry(lowest.hash, lowest.entry); err != nil {
-			return err
-		}
-		if err := lowest.advanceEntry(); err != nil {
-			return err
-		}
-		if lowest.entry == nil {
-			cursors = slices.Delete(cursors, lowestIndex, lowestIndex+1)
-		}
+		count, entryCount = count+1, entryCount+next.Positions.getCount()
 	}
-	return nil
-}
-
-// runCursor reads the entries of a run in order.
-type runCursor struct {
-	hash  uint64
-	entry *entry // Nil at the end.
-
-	run            *run
-	buffer         []byte
-	pages          []byte // The unread part of buffer, starting with the current page.
-	nextPageIndex  uint64
-	nextEntryIndex int
-}
-
-func (c *runCursor) advanceEntry() error {
-	for {
-		if len(c.pages) == 0 {
-			pageCount := min(streamPageCount, c.run.PageCount-c.nextPageIndex)
-			if pageCount == 0 {
-				c.entry = nil
-				return nil
-			}
-			c.pages = c.buffer[:pageCount*pageSizeBytes]
-			if err := c.run.readPages(c.pages, c.nextPageIndex); err != nil {
-				return err
-			}
-			c.nextPageIndex += pageCount
-		}
-		if current := (*page)(c.pages); c.nextEntryIndex < current.getEntryCount() {
-			c.entry = current.getEntry(c.nextEntryIndex)
-			c.hash = c.run.HashKey.computeHash(c.entry)
-			c.nextEntryIndex++
-			return nil
-		}
-		c.pages, c.nextEntryIndex = c.pages[pageSizeBytes:], 0
+	if entryCount < (1+ratio)*runs[0].Positions.getCount() {
+		return nil, 0
 	}
+	return slices.Clone(runs[:count]), entryCount
 }

@@ -24,14 +24,15 @@ func (i *Index) FindDeletablePrefix(maxPosition uint64) (endPosition uint64, las
 // DeleteBefore removes the runs that end at or before position, except those in a merge. Every later
 // Open needs position as its FirstPosition.
 func (i *Index) DeleteBefore(position uint64) (err error) {
-	i.mutex.Lock()
-	count := 0
-	for count < len(i.runs) && i.runs[count].Positions.End <= position && !i.runs[count].isMerging {
-		count++
-	}
-	deleted := slices.Clone(i.runs[:count])
-	i.runs = slices.Delete(i.runs, 0, count)
-	i.mutex.Unlock()
+	var deleted []*run
+	i.updateRuns(func() {
+		count := 0
+		for count < len(i.runs) && i.runs[count].Positions.End <= position && !i.runs[count].isMerging {
+			count++
+		}
+		deleted = slices.Clone(i.runs[:count])
+		i.runs = slices.Delete(i.runs, 0, count)
+	})
 	for _, current := range deleted {
 		err = errors.Join(err, current.releaseResources(), i.config.FS.Remove(current.path))
 	}

@@ -27,6 +27,10 @@ func newEntry(key protocol.OperationKey, consumption ledger.Consumption) (e entr
 	return e
 }
 
+func (e *entry) getKey() protocol.OperationKey {
+	return protocol.OperationKey{Member: protocol.MemberIndex(binary.LittleEndian.Uint16(e[16:])), ID: protocol.OperationID(e[:])}
+}
+
 func (e *entry) hasSameKey(other *entry) bool {
 	return [keySizeBytes]byte(e[:]) == [keySizeBytes]byte(other[:])
 }

@@ -1,5 +1,7 @@
 package idindex
 
+import "github.com/lindqvist-cooperative/ledger/internal/storage/statestore/bloom"
+
 // DefaultMaxFilterSizeBytes leaves a node with a full duplicate window room for a backlog within 2 GiB
 // (journal/duplicate-index.md).
 const DefaultMaxFilterSizeBytes = 768 << 20
@@ -9,45 +11,48 @@ func (i *Index) limitFilterMemory() {
 	i.filterMutex.Lock()
 	defer i.filterMutex.Unlock()
 	for target, previous := i.selectFilterToShrink(); target != nil; target, previous = i.selectFilterToShrink() {
-		shrunk, unused := previous.copyWithoutLastWord(), previous
-		i.mutex.Lock()
-		if target.filter == nil { // The run has left the window.
-			unused = shrunk
-		} else {
-			target.filter = shrunk
-			i.shrinkCount++
-		}
-		i.mutex.Unlock()
-		unused.releaseMemory()
+		shrunk, unused := previous.CopyWithoutLastWord(), previous
+		i.updateRuns(func() {
+			if *target == nil { // The run has left the window.
+				unused = shrunk
+			} else {
+				*target = shrunk
+				i.shrinkCount++
+			}
+		})
+		unused.Release()
 	}
 }
 
 // selectFilterToShrink returns nil if the filters fit. Each word roughly halves a filter's false positives,
-// so the filter with the most blocks per false positive frees memory most cheaply.
-func (i *Index) selectFilterToShrink() (target *run, _ *filter) {
+// so the filter with the most blocks per false positive frees memory most cheaply. The bounds of a run exclude nearly
+// all new dated IDs, so its filter of those loses every word before an equal one of undated IDs loses any.
+func (i *Index) selectFilterToShrink() (target **bloom.Filter, selected *bloom.Filter) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	totalSizeBytes, bestScore := 0, 0
 	for _, candidate := range i.runs {
-		if candidate.filter == nil || candidate.filter.wordCount == 0 {
-			continue
-		}
-		totalSizeBytes += len(candidate.filter.data)
-		if score := candidate.filter.blockCount << candidate.filter.wordCount; score > bestScore {
-			target, bestScore = candidate, score
+		for class, filter := range candidate.filters {
+			if len(filter.GetData()) == 0 {
+				continue
+			}
+			totalSizeBytes += len(filter.Data)
+			if score := filter.BlockCount << (filter.WordCount + class*bloom.MaxWordCount); score > bestScore {
+				target, selected, bestScore = &candidate.filters[class], filter, score
+			}
 		}
 	}
 	if totalSizeBytes <= i.config.MaxFilterSizeBytes {
 		return nil, nil
 	}
-	return target, target.filter
+	return target, selected
 }
 
 // freeFilters frees filters that no run refers to, once limitFilterMemory cannot be reading them.
-func (i *Index) freeFilters(filters []*filter) {
+func (i *Index) freeFilters(filters []*bloom.Filter) {
 	for _, released := range filters {
 		i.filterMutex.Lock()
-		released.releaseMemory()
+		released.Release()
 		i.filterMutex.Unlock()
 	}
 }

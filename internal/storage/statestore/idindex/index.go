@@ -1,9 +1,10 @@
 // Package idindex maps each consumed operation ID to its position and slot.
 //
 // Recent IDs are in memtables. A full memtable becomes an immutable run file, and runs merge in the
-// background. Each run in the duplicate window has a Bloom filter in memory, so a fresh ID costs one
-// cache line per run and almost never a read. The index has no log: its owner adds again whatever a
-// crash loses.
+// background. Each run knows the latest time of each member's dated IDs, so a new dated ID skips it. Each run in the
+// duplicate window also has Bloom filters in memory, so another fresh ID costs one cache line per run and almost never
+// a read. Screen does that work ahead of a look-up, on another goroutine. The index has no log: its owner adds again
+// whatever a crash loses.
 package idindex
 
 import (
@@ -20,6 +21,8 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/bloom"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/offheap"
 )
 
 const (
@@ -41,29 +44,37 @@ type Config struct {
 	// MaxFilterSizeBytes bounds the filters of the finished runs. Above it they get fewer bits per ID, so
 	// that look-ups read more pages. Zero means DefaultMaxFilterSizeBytes.
 	MaxFilterSizeBytes int
+	// NeedsFormat1, unless nil, reports whether a new run must be readable by release 0.3.0.
+	NeedsFormat1 func() bool
+	// CheckpointIntervalBytes is that of durablefile.ResumableFile, for merges.
+	CheckpointIntervalBytes int
 }
 
 // Statistics are the sizes and counters of an Index.
 type Statistics struct {
 	RunCount, FilterSizeBytes int
 	PageReadCount             uint64 // Runs that look-ups searched on disk.
+	ScreeningReadCount        uint64 // Runs that Screen searched on disk.
+	ProbeCount                uint64 // Runs whose bounds did not spare a look-up their filter or their disk.
 	StallCount                uint64 // Times that Add waited for a flush.
 	ShrinkCount               uint64 // Times that a filter was shrunk to fit MaxFilterSizeBytes.
 }
 
 // Index is an open index. One goroutine calls Add; any may call the other methods.
 type Index struct {
-	config        Config
-	hashKey       hashKey
-	windowStart   atomic.Uint64
-	pageReadCount atomic.Uint64
+	config                            Config
+	hashKey                           hashKey
+	windowStart                       atomic.Uint64
+	pageReadCount, screeningReadCount atomic.Uint64
 
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	// filterMutex is held while a filter is copied or freed. It is taken before mutex.
+	// filterMutex is held while a filter is copied or freed. It is taken before the others.
 	filterMutex sync.Mutex
+	// A change of runs or of their filters needs runsMutex and then mutex. Screen holds only the first, so that it delays no look-up.
+	runsMutex sync.RWMutex
 	// mutex is never held during I/O.
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -71,6 +82,8 @@ type Index struct {
 	// one, and a flush task runs while there are others.
 	runs        []*run
 	memtables   []*memtable
+	absences    []entry // Nil until the first Screen.
+	probeCount  uint64
 	stallCount  uint64
 	shrinkCount uint64
 	prefetchSum uint32 // Keeps the compiler from removing the loads that only fill the cache.
@@ -79,55 +92,53 @@ type Index struct {
 
 // FindInWindow returns the latest consumption of key. It may omit one from before the window start.
 func (i *Index) FindInWindow(key protocol.OperationKey) (ledger.Consumption, bool, error) {
-	return i.findConsumption(key, false)
+	return i.findConsumption(key, ScopeWindow)
 }
 
 // FindInHistory returns the latest consumption of key. It reads one page of each run that is
-// outside the window.
+// outside the window, unless the run's bounds exclude key.
 func (i *Index) FindInHistory(key protocol.OperationKey) (ledger.Consumption, bool, error) {
-	return i.findConsumption(key, true)
+	return i.findConsumption(key, ScopeHistory)
 }
 
-func (i *Index) findConsumption(key protocol.OperationKey, includesHistory bool) (ledger.Consumption, bool, error) {
-	target := newEntry(key, ledger.Consumption{})
-	var probe filterProbe
-	probe.setHash(i.hashKey.computeHash(&target))
+func (i *Index) findConsumption(key protocol.OperationKey, scope Scope) (ledger.Consumption, bool, error) {
+	var probe probe
+	i.initializeProbe(&probe, key)
 	i.mutex.Lock()
 	if err := i.err; err != nil {
 		i.mutex.Unlock()
 		return ledger.Consumption{}, false, err
 	}
 	for _, table := range slices.Backward(i.memtables) {
-		if found := table.findEntry(probe.hash, &target); found != nil {
+		if found := table.findEntry(probe.Hash, &probe.target); found != nil {
 			consumption := found.getConsumption()
 			i.mutex.Unlock()
 			return consumption, true, nil
 		}
 	}
-	candidates := i.acquireRunsLocked(&probe, includesHistory)
+	candidates := i.acquireRunsLocked(&probe, scope)
 	i.mutex.Unlock()
-	return i.searchRuns(candidates, probe.hash, &target)
+	return i.searchRuns(candidates, &probe, &i.pageReadCount)
 }
 
 // ListInHistory returns every consumption of key, the latest first. It reads what FindInHistory does for an absent key.
 func (i *Index) ListInHistory(key protocol.OperationKey) (consumptions []ledger.Consumption, err error) {
-	target := newEntry(key, ledger.Consumption{})
-	var probe filterProbe
-	probe.setHash(i.hashKey.computeHash(&target))
+	var probe probe
+	i.initializeProbe(&probe, key)
 	i.mutex.Lock()
 	if err := i.err; err != nil {
 		i.mutex.Unlock()
 		return nil, err
 	}
 	for _, table := range i.memtables {
-		consumptions = table.appendConsumptions(consumptions, probe.hash, &target)
+		consumptions = table.appendConsumptions(consumptions, probe.Hash, &probe.target)
 	}
-	candidates := i.acquireRunsLocked(&probe, true)
+	candidates := i.acquireRunsLocked(&probe, ScopeHistory)
 	i.mutex.Unlock()
 	for _, candidate := range candidates {
 		if err == nil {
 			i.pageReadCount.Add(1)
-			err = candidate.visitConsumptions(probe.hash, &target, func(found ledger.Consumption) { consumptions = append(consumptions, found) })
+			err = candidate.visitConsumptions(probe.Hash, &probe.target, func(found ledger.Consumption) { consumptions = append(consumptions, found) })
 		}
 		candidate.readers.Done()
 	}
@@ -136,10 +147,15 @@ func (i *Index) ListInHistory(key protocol.OperationKey) (consumptions []ledger.
 }
 
 // acquireRunsLocked returns the runs that may have the key of probe, newest first. The caller must end its use of each.
-func (i *Index) acquireRunsLocked(probe *filterProbe, includesHistory bool) (candidates []*run) {
+func (i *Index) acquireRunsLocked(p *probe, scope Scope) (candidates []*run) {
+	screenedPosition := i.getScreenedPositionLocked(p, scope)
 	for _, candidate := range slices.Backward(i.runs) {
-		if hasFilter := candidate.filter != nil; (hasFilter && candidate.filter.mayContain(probe)) ||
-			(!hasFilter && (includesHistory || i.isInWindow(candidate.LastSlot))) {
+		if candidate.Positions.End <= screenedPosition {
+			break
+		} else if !i.needsProbe(candidate, p, scope) {
+			continue
+		}
+		if i.probeCount++; candidate.mayContain(p) {
 			candidate.readers.Add(1)
 			candidates = append(candidates, candidate)
 		}
@@ -148,15 +164,24 @@ func (i *Index) acquireRunsLocked(probe *filterProbe, includesHistory bool) (can
 }
 
 // searchRuns searches candidates, newest first, and ends the look-up's use of each.
-func (i *Index) searchRuns(candidates []*run, hash uint64, target *entry) (consumption ledger.Consumption, isFound bool, err error) {
+func (i *Index) searchRuns(candidates []*run, p *probe, readCount *atomic.Uint64) (consumption ledger.Consumption, isFound bool, err error) {
 	for _, candidate := range candidates {
 		if !isFound && err == nil {
-			i.pageReadCount.Add(1)
-			consumption, isFound, err = candidate.findConsumption(hash, target)
+			readCount.Add(1)
+			consumption, isFound, err = candidate.findConsumption(p.Hash, &p.target)
 		}
 		candidate.readers.Done()
 	}
 	return consumption, isFound, err
+}
+
+// updateRuns calls update with the mutexes that a change of the runs or of their filters needs.
+func (i *Index) updateRuns(update func()) {
+	i.runsMutex.Lock()
+	defer i.runsMutex.Unlock()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	update()
 }
 
 // Add records that keys were consumed in slot, at consecutive positions from firstPosition. It skips
@@ -263,14 +288,21 @@ func (i *Index) isInWindow(slot protocol.Slot) bool { return uint64(slot) >= i.w
 // runs before it.
 func (i *Index) SetWindowStart(slot protocol.Slot) {
 	i.windowStart.Store(uint64(slot))
-	var released []*filter
-	i.mutex.Lock()
-	for _, current := range i.runs {
-		if current.filter != nil && !i.isInWindow(current.LastSlot) {
-			released, current.filter = append(released, current.filter), nil
-		}
+	isOutdated := func(current *run) bool { return current.hasFilters() && !i.isInWindow(current.LastSlot) }
+	i.runsMutex.RLock()
+	hasOutdatedRun := slices.ContainsFunc(i.runs, isOutdated)
+	i.runsMutex.RUnlock()
+	if !hasOutdatedRun {
+		return
 	}
-	i.mutex.Unlock()
+	var released []*bloom.Filter
+	i.updateRuns(func() {
+		for _, current := range i.runs {
+			if isOutdated(current) {
+				released = append(released, current.takeFilters()...)
+			}
+		}
+	})
 	i.freeFilters(released)
 }
 
@@ -278,22 +310,30 @@ func (i *Index) SetWindowStart(slot protocol.Slot) {
 func (i *Index) GetStatistics() Statistics {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	statistics := Statistics{RunCount: len(i.runs), PageReadCount: i.pageReadCount.Load(), StallCount: i.stallCount, ShrinkCount: i.shrinkCount}
+	statistics := Statistics{
+		RunCount: len(i.runs), PageReadCount: i.pageReadCount.Load(), ScreeningReadCount: i.screeningReadCount.Load(),
+		ProbeCount: i.probeCount, StallCount: i.stallCount, ShrinkCount: i.shrinkCount,
+	}
 	for _, current := range i.runs {
-		statistics.FilterSizeBytes += len(current.filter.getData())
+		for _, filter := range current.filters {
+			statistics.FilterSizeBytes += len(filter.GetData())
+		}
 	}
 	return statistics
 }
 
-// Close abandons the memtables and the merges in progress. Afterwards look-ups fail.
+// Close abandons the memtables, and leaves the merges in progress to the next Open. Afterwards look-ups fail.
 func (i *Index) Close() (err error) {
 	i.recordFailure(os.ErrClosed)
 	i.cancel()
 	i.tasks.Wait()
-	i.mutex.Lock()
-	runs, memtables := i.runs, i.memtables
-	i.runs, i.memtables = nil, []*memtable{{}}
-	i.mutex.Unlock()
+	var runs []*run
+	var memtables []*memtable
+	i.updateRuns(func() {
+		offheap.Free(i.absences)
+		runs, memtables = i.runs, i.memtables
+		i.runs, i.memtables, i.absences = nil, []*memtable{{}}, nil
+	})
 	for _, table := range memtables {
 		table.releaseMemory()
 	}

@@ -26,10 +26,13 @@ func Open(config Config) (*Index, error) {
 	index.ctx, index.cancel = context.WithCancel(context.Background())
 	index.windowStart.Store(uint64(config.WindowStart))
 	ledgerSize, err := index.openRuns()
+	if err == nil {
+		index.memtables = []*memtable{newMemtable(ledgerSize, config.MemtableEntryCount)}
+		err = index.resumeMerges()
+	}
 	if err != nil {
 		return nil, errors.Join(err, index.Close())
 	}
-	index.memtables = []*memtable{newMemtable(ledgerSize, config.MemtableEntryCount)}
 	return index, nil
 }
 
@@ -66,8 +69,8 @@ func (i *Index) addStoredRun(positions positionRange) error {
 	if i.hashKey = i.runs[0].HashKey; opened.HashKey != i.hashKey {
 		return opened.describeError(fmt.Errorf("%w: the run belongs to another index", durablefile.ErrCorrupt))
 	}
-	if opened.FilterSizeBytes > 0 && i.isInWindow(opened.LastSlot) {
-		return opened.loadFilter()
+	if i.isInWindow(opened.LastSlot) {
+		return opened.loadFilters()
 	}
 	return nil
 }

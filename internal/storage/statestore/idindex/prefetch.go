@@ -5,12 +5,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// Prefetch brings the memtable slots and filter blocks of keys into the processor's cache.
+// Prefetch brings what the look-ups of keys read in memory into the processor's cache.
 func (i *Index) Prefetch(keys []protocol.OperationKey) {
-	hashes := make([]uint64, 0, 2*ledger.PrefetchWindowSize)
-	for _, key := range keys {
-		target := newEntry(key, ledger.Consumption{})
-		hashes = append(hashes, i.hashKey.computeHash(&target))
+	var probeArray [ledger.PrefetchWindowSize]probe
+	var hashArray, screenedPositions [ledger.PrefetchWindowSize]uint64
+	keys = keys[:min(len(keys), ledger.PrefetchWindowSize)]
+	probes, hashes := probeArray[:len(keys)], hashArray[:len(keys)]
+	for index, key := range keys {
+		i.initializeKeyProbe(&probes[index], key)
+		hashes[index] = probes[index].Hash
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
@@ -20,9 +23,18 @@ func (i *Index) Prefetch(keys []protocol.OperationKey) {
 	for _, table := range i.memtables {
 		i.prefetchSum += table.sumHomeSlots(hashes)
 	}
-	for _, current := range i.runs {
-		if current.filter != nil {
-			i.prefetchSum += current.filter.sumBlocks(hashes)
+	for index := range probes {
+		screenedPositions[index] = i.getScreenedPositionLocked(&probes[index], ScopeWindow)
+	}
+	for index := range probes {
+		for runIndex := len(i.runs) - 1; runIndex >= 0 && i.runs[runIndex].Positions.End > screenedPositions[index]; runIndex-- {
+			current := i.runs[runIndex]
+			if !current.hasFilters() || !i.needsProbe(current, &probes[index], ScopeWindow) {
+				continue
+			}
+			if block := current.selectFilter(probes[index].bound).GetBlock(hashes[index]); len(block) > 0 {
+				i.prefetchSum += uint32(block[0]) + uint32(block[len(block)-1])
+			}
 		}
 	}
 }
@@ -30,15 +42,6 @@ func (i *Index) Prefetch(keys []protocol.OperationKey) {
 func (m *memtable) sumHomeSlots(hashes []uint64) (sum uint32) {
 	for _, hash := range hashes {
 		sum += m.slots[hash>>32&uint64(len(m.slots)-1)]
-	}
-	return sum
-}
-
-func (f *filter) sumBlocks(hashes []uint64) (sum uint32) {
-	for _, hash := range hashes {
-		if block := f.getBlock(hash); len(block) > 0 {
-			sum += uint32(block[0]) + uint32(block[len(block)-1])
-		}
 	}
 	return sum
 }

@@ -4,20 +4,19 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/bits"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
-// A run file is pages, then a filter, then a footer. Entries are in hash order. Each is in its home
+// The entries of a run are in hash order. Each is in its home
 // page, which its hash determines, or overflows to a following page; so a run needs no page index.
 const (
-	formatVersion     = 1
 	pageSizeBytes     = 4096
 	maxPageEntryCount = 127
 	// meanPageEntryCount makes about one page in ten overflow.
@@ -51,47 +50,26 @@ func (r positionRange) computePageChecksum(index uint64, p *page) uint32 {
 	return durablefile.ComputeChecksum(r.End<<32+index, p[:pageChecksumOffset])
 }
 
-// runFooter is stored little-endian, followed by its checksum.
-type runFooter struct {
-	Positions       positionRange
-	HashKey         hashKey
-	LastSlot        protocol.Slot
-	PageCount       uint64
-	FilterSizeBytes uint64 // Zero if the run was written outside the duplicate window.
-	FilterChecksum  uint32
-	Version         uint32
-}
-
-var footerSizeBytes = binary.Size(runFooter{}) + 4
-
-func (f *runFooter) encodeFooter() []byte {
-	encoded, err := binary.Append(nil, binary.LittleEndian, f)
-	if err != nil {
-		panic(err) // Every field has a fixed size.
-	}
-	return binary.LittleEndian.AppendUint32(encoded, durablefile.ComputeChecksum(0, encoded))
-}
-
 // run is an open immutable run file.
 type run struct {
 	runFooter
+	runContent
 	path    string
 	file    vfs.File
+	pages   io.ReaderAt    // The file, also while it is incomplete.
 	readers sync.WaitGroup // Look-ups that read file without the index's mutex.
 
-	// These are guarded by the index's mutex.
-	filter    *filter // Nil outside the duplicate window.
-	isMerging bool
+	isMerging bool // Guarded by the index's mutex.
 }
 
-// openRun opens a run without its filter.
+// openRun opens a run without its filters.
 func openRun(fs vfs.FS, directory string, positions positionRange) (*run, error) {
 	path := fs.PathJoin(directory, positions.getFileName())
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	opened := &run{path: path, file: file}
+	opened := &run{path: path, file: file, pages: file}
 	if err := opened.readFooter(positions); err != nil {
 		return nil, errors.Join(opened.describeError(err), file.Close())
 	}
@@ -102,39 +80,9 @@ func (r *run) describeError(err error) error {
 	return durablefile.NewPathError("read", r.path, durablefile.ClassifyReadError(err))
 }
 
-func (r *run) readFooter(positions positionRange) error {
-	information, err := r.file.Stat()
-	if err != nil {
-		return err
-	}
-	encoded, offset := make([]byte, footerSizeBytes), max(0, information.Size()-int64(footerSizeBytes))
-	if _, err := r.file.ReadAt(encoded, offset); err != nil {
-		return err
-	}
-	if _, err := binary.Decode(encoded, binary.LittleEndian, &r.runFooter); err != nil {
-		return err
-	}
-	if string(r.encodeFooter()) != string(encoded) || r.Version != formatVersion || r.Positions != positions ||
-		r.PageCount*pageSizeBytes+r.FilterSizeBytes != uint64(offset) {
-		return fmt.Errorf("%w: the footer is not that of this run in format version %d", durablefile.ErrCorrupt, formatVersion)
-	}
-	return nil
-}
-
-func (r *run) loadFilter() error {
-	r.filter = newFilter(int(r.FilterSizeBytes))
-	if _, err := r.file.ReadAt(r.filter.data, int64(r.PageCount*pageSizeBytes)); err != nil {
-		return r.describeError(err)
-	}
-	if durablefile.ComputeChecksum(0, r.filter.data) != r.FilterChecksum {
-		return r.describeError(fmt.Errorf("%w: the filter fails its checksum", durablefile.ErrCorrupt))
-	}
-	return nil
-}
-
 // readPages fills buffer with verified pages from firstIndex on.
 func (r *run) readPages(buffer []byte, firstIndex uint64) error {
-	if _, err := r.file.ReadAt(buffer, int64(firstIndex*pageSizeBytes)); err != nil {
+	if _, err := r.pages.ReadAt(buffer, int64(firstIndex*pageSizeBytes)); err != nil {
 		return r.describeError(err)
 	}
 	for index := firstIndex; len(buffer) > 0; index, buffer = index+1, buffer[pageSizeBytes:] {
@@ -177,7 +125,7 @@ func (r *run) visitConsumptions(hash uint64, target *entry, visit func(ledger.Co
 
 // releaseResources frees a run that look-ups can no longer reach.
 func (r *run) releaseResources() error {
-	r.filter.releaseMemory()
+	r.releaseFilters()
 	r.readers.Wait()
 	return r.file.Close()
 }

@@ -2,50 +2,77 @@ package idindex
 
 import (
 	"encoding/binary"
-	"io"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/bloom"
 )
 
-// streamPageCount is the number of pages in one sequential read or write.
-const streamPageCount = 32
+const (
+	// streamPageCount is the number of pages in one sequential read or write.
+	streamPageCount = 32
+	// Runs from largeRunEntryCount on hold nearly all IDs of a full window, and so decide the memory.
+	largeRunEntryCount   = 24 << 20
+	smallRunBitsPerEntry = 16
+	largeRunBitsPerEntry = 12
+)
 
 // runWriter writes entries that arrive in hash order.
 type runWriter struct {
 	runFooter // PageCount is the index of the current page.
-	output    io.Writer
-	filter    *filter
-	buffer    []byte // The pages that are not written yet. The last is the current one.
-	err       error
+	runContent
+	file   *durablefile.ResumableFile
+	buffer []byte // The pages that are not written yet. The last is the current one.
+	err    error
 }
 
-// writeRun writes and opens a run of the entries that produce adds.
-func (i *Index) writeRun(positions positionRange, lastSlot protocol.Slot, produce func(*runWriter) error) (*run, error) {
+func (i *Index) newRunWriter(positions positionRange, lastSlot protocol.Slot) *runWriter {
+	fs := i.config.FS
 	writer := &runWriter{
 		runFooter: runFooter{Positions: positions, HashKey: i.hashKey, LastSlot: lastSlot, Version: formatVersion},
+		file:      &durablefile.ResumableFile{FS: fs, Path: fs.PathJoin(i.config.Directory, positions.getFileName())},
 		buffer:    make([]byte, pageSizeBytes, streamPageCount*pageSizeBytes),
 	}
-	if i.isInWindow(lastSlot) {
-		writer.filter = newFilter(getFilterSize(positions.getCount()))
+	if i.config.NeedsFormat1 != nil && i.config.NeedsFormat1() {
+		writer.Version, writer.hasSharedFilter = formatVersion1, true
 	}
-	fs, directory := i.config.FS, i.config.Directory
-	err := durablefile.ReplaceInBackground(i.ctx, fs, fs.PathJoin(directory, positions.getFileName()), func(output io.Writer) error {
-		writer.output = output
-		if err := produce(writer); err != nil {
+	return writer
+}
+
+// planFilters gives the run whole filters for datedCount keys of classDated and the others.
+func (w *runWriter) planFilters(datedCount uint64) {
+	bitsPerEntry := uint64(smallRunBitsPerEntry)
+	if w.Positions.getCount() >= largeRunEntryCount {
+		bitsPerEntry = largeRunBitsPerEntry
+	}
+	if w.hasSharedFilter {
+		w.shapes[classUndated] = filterShape{bloom.CountBlocks(w.Positions.getCount(), bitsPerEntry), bloom.MaxWordCount}
+		return
+	}
+	for class, count := range [classCount]uint64{w.Positions.getCount() - datedCount, datedCount} {
+		w.shapes[class] = filterShape{bloom.CountBlocks(count, bitsPerEntry), bloom.MaxWordCount}
+	}
+}
+
+// writeRun writes and opens a run of the entries that produce adds to writer.
+func (i *Index) writeRun(writer *runWriter, produce func() error) (*run, error) {
+	writer.allocateFilters()
+	writer.file.CheckpointIntervalBytes = i.config.CheckpointIntervalBytes
+	err := writer.file.Replace(i.ctx, func() error {
+		if err := produce(); err != nil {
 			return err
 		}
 		return writer.finishRun()
 	})
 	var written *run
 	if err == nil {
-		written, err = openRun(fs, directory, positions)
+		written, err = openRun(i.config.FS, i.config.Directory, writer.Positions)
 	}
 	if err != nil {
-		writer.filter.releaseMemory()
+		writer.releaseFilters()
 		return nil, err
 	}
-	written.filter = writer.filter
+	written.filters = writer.filters
 	return written, nil
 }
 
@@ -53,8 +80,15 @@ func (w *runWriter) getCurrentPage() *page { return (*page)(w.buffer[len(w.buffe
 
 func (w *runWriter) writeBytes(data []byte) {
 	if w.err == nil {
-		_, w.err = w.output.Write(data)
+		_, w.err = w.file.Write(data)
 	}
+}
+
+// writeFinishedPages leaves only the current page in the buffer.
+func (w *runWriter) writeFinishedPages() {
+	current := w.getCurrentPage()
+	w.writeBytes(w.buffer[:len(w.buffer)-pageSizeBytes])
+	w.buffer = append(w.buffer[:0], current[:]...)
 }
 
 func (w *runWriter) startNextPage() {
@@ -80,10 +114,12 @@ func (w *runWriter) addEntry(hash uint64, added *entry) error {
 	}
 	*current.getEntry(current.getEntryCount()) = *added
 	current[pageCountOffset]++
-	if w.filter != nil {
-		var probe filterProbe
-		probe.setHash(hash)
-		w.filter.addProbe(&probe)
+	key := added.getKey()
+	bound := getKeyBound(key)
+	w.bounds.addKey(key.Member, bound)
+	w.datedCount += uint64(bound.getClass())
+	if filter := w.selectFilter(bound); filter != nil {
+		filter.AddHash(hash)
 	}
 	return w.err
 }
@@ -92,10 +128,14 @@ func (w *runWriter) finishRun() error {
 	for w.startNextPage(); w.PageCount <= w.Positions.getHomePage(1<<64-1); {
 		w.startNextPage()
 	}
-	w.writeBytes(w.buffer[:len(w.buffer)-pageSizeBytes])
-	filterData := w.filter.getData()
-	w.FilterSizeBytes, w.FilterChecksum = uint64(len(filterData)), durablefile.ComputeChecksum(0, filterData)
-	w.writeBytes(filterData)
+	w.writeFinishedPages()
+	for _, filter := range w.filters {
+		w.writeBytes(filter.GetData())
+		w.FilterSizeBytes += uint64(len(filter.GetData()))
+	}
+	if w.FilterChecksum = w.computeFilterChecksum(); w.err == nil && w.Version != formatVersion1 {
+		w.err = durablefile.WriteFrame(w.file, w.appendTo(nil))
+	}
 	w.writeBytes(w.encodeFooter())
 	return w.err
 }
