@@ -59,6 +59,7 @@ func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
 	})
 	h.repairer = repair.New(repair.Config{
 		Network: network, Self: h.self, Peers: config.Core.Peers, GetTime: driver.GetTime, Send: send,
+		ReadBlock: func(hash protocol.Hash) (*protocol.Block, error) { return config.Core.Blocks.ReadBlock(hash) },
 		StartTask: func(run func()) { driver.StartTimer(0, run) }, RunCoding: config.RunReconstruction,
 		Deliver: func(block *protocol.Block, holders []protocol.MemberIndex) {
 			h.deliverHeldBlock(holders[0], block, holders)

@@ -3,9 +3,11 @@ package repair
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +29,13 @@ type testNode struct {
 	dropCounts map[string]int
 	// codingCount counts encodings and decodings.
 	codingCount int
+	blocks      map[protocol.Hash]*protocol.Block
+}
+
+// AddBlock stores block before it reports it.
+func (n *testNode) AddBlock(block *protocol.Block) {
+	n.blocks[block.Hash] = block
+	n.Repairer.AddBlock(block)
 }
 
 func (*testNode) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) { return 0, true }
@@ -39,11 +48,12 @@ func newTestNetwork(signerCount int) *protocol.Network {
 }
 
 func newTestNode(network *protocol.Network, self protocol.MemberIndex) *testNode {
-	node := &testNode{now: network.GetSlotTime(testSlot), dropCounts: map[string]int{}}
+	node := &testNode{now: network.GetSlotTime(testSlot), dropCounts: map[string]int{}, blocks: map[protocol.Hash]*protocol.Block{}}
 	node.Repairer = New(Config{
 		Network: network, Self: self, Peers: node, GetTime: func() time.Time { return node.now },
 		Send:      func(envelope protocol.Envelope) { node.sent = append(node.sent, envelope) },
 		StartTask: func(run func()) { run() }, RunCoding: func(run func()) { node.codingCount++; run() },
+		ReadBlock: func(hash protocol.Hash) (*protocol.Block, error) { return node.blocks[hash], nil },
 		CountDrop: func(reason string) { node.dropCounts[reason]++ },
 		Deliver: func(block *protocol.Block, holders []protocol.MemberIndex) {
 			node.delivered, node.holders = append(node.delivered, block), holders
@@ -140,6 +150,16 @@ func TestPendingRequestsAreAnsweredOnceWithOneEncoding(t *testing.T) {
 		{Recipients: []protocol.MemberIndex{1, 2, 3}, Message: encodeShard(t, network, variant, 0)},
 	}, signer.sent)
 	require.Equal(t, 2, signer.codingCount)
+}
+
+func TestServerRetainsNoBlockBody(t *testing.T) {
+	network := newTestNetwork(4)
+	block, signer := buildBlock(t, network, testSlot, 3), newTestNode(network, 0)
+	signer.Repairer.AddBlock(block)
+	batch := weak.Make(block.Batches[0])
+	runtime.GC()
+	require.Nil(t, batch.Value())
+	runtime.KeepAlive(signer)
 }
 
 func TestFalseShardsOfAThirdCauseNoDecoding(t *testing.T) {

@@ -37,6 +37,8 @@ type Config struct {
 	Peers   protocol.PeerView
 	GetTime func() time.Time
 	Send    func(protocol.Envelope)
+	// ReadBlock returns a block that AddBlock has reported. Holding those of maxTurnAge would triple the live heap.
+	ReadBlock func(protocol.Hash) (*protocol.Block, error)
 	// StartTask calls run outside the caller's goroutine.
 	StartTask func(run func())
 	// RunCoding, if set, calls run once CPU time is available for encoding or decoding a block.
@@ -90,7 +92,7 @@ func (r *Repairer) RequestBlocks(turns []protocol.Turn, held []protocol.Hash) {
 // AddBlock reports a block that has entered the DAG. It does no coding on the caller's goroutine.
 func (r *Repairer) AddBlock(block *protocol.Block) {
 	r.requester.addBlock(block.Header)
-	r.server.addBlock(block)
+	r.server.addBlock(block.Header)
 }
 
 // HandleMessage processes one message of this package. The caller defers it after protocol.ErrUnknownEpoch.

@@ -30,7 +30,7 @@ type servedTurn struct {
 type servedBlock struct {
 	header    *protocol.Header
 	shardSize int
-	// getShard encodes the block at its first call.
+	// getShard reads and encodes the block at its first call.
 	getShard func() (*Shard, error)
 }
 
@@ -51,19 +51,23 @@ func (s *server) findTurnLocked(now time.Time, epoch *protocol.Epoch, turn proto
 	return s.turns[turn]
 }
 
-func (s *server) addBlock(block *protocol.Block) {
-	epoch, err := s.Network.GetEpoch(block.Anchor.View.Epoch)
+func (s *server) addBlock(header *protocol.Header) {
+	epoch, err := s.Network.GetEpoch(header.Anchor.View.Epoch)
 	if err != nil || !epoch.IsSigner(s.Self) {
 		return
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now, code := s.GetTime(), GetCode(epoch)
-	state := s.findTurnLocked(now, epoch, block.GetTurn())
+	state := s.findTurnLocked(now, epoch, header.GetTurn())
 	if state == nil || len(state.blocks) == maxVariantCount {
 		return
 	}
-	served := servedBlock{block.Header, code.GetShardSize(int(block.BodySizeBytes)), sync.OnceValues(func() (shard *Shard, err error) {
+	served := servedBlock{header, code.GetShardSize(int(header.BodySizeBytes)), sync.OnceValues(func() (shard *Shard, err error) {
+		block, err := s.ReadBlock(header.Hash)
+		if err != nil {
+			return nil, err
+		}
 		s.RunCoding(func() { shard, err = s.Coder.EncodeShard(code, block, slices.Index(epoch.Signers, s.Self)) })
 		return shard, err
 	})}
