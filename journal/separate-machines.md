@@ -8,3 +8,32 @@ Release 0.3.0 refused 7% of the transfers with 400 nodes on 200 machines at an M
 1. How much of that failure is the test network's, whose tunnels cost CPU time for each packet? Two machines answer that.
 2. Does the release already fail with only the 100 signers and producers, and does this build? That needs 50 machines.
 3. Only if they pass: do 300 further members change the result?
+
+## The test network
+
+Two idle machines carry 1.5 Gbit/s of TCP and 1 Gbit/s of UDP packets of 1,200 bytes without loss. So the tunnels' rate is not the cause.
+Under the benchmark, a machine of 4 cores with two nodes sends 200 Mbit/s, and its tunnel takes half a core. The median machine loses about 20% of its
+CPU time to other tenants, and the worst 60%. Every run below has that handicap, and its slowest member usually ran on such a machine.
+
+## 100 signers on 50 machines
+
+Half of them produce. The network is `wan`, with a million accounts, the Go client, and 30 s after the lead-in. Each row is one run on the same machines.
+The build is commit db096901, which still has the stacked liveness modes.
+
+| Build | Rate | p50, s | p99 of the worst region, s | Bytes per payload byte |
+|---|---|---|---|---|
+| 0.3.0 | 8,000/s | 2.31 | 6.00, and 244 refused | 2.28 |
+| TCP, two runs | 8,000/s | 1.33, 1.29 | 2.97, 3.33 | 2.36, 2.37 |
+| Datagrams | 8,000/s | 1.24 | 2.57 | 2.62 |
+| Datagrams | 2,000/s | 0.80 | 1.32 over all regions | 3.37 |
+| Datagrams | 16,000/s | 3.73 | 6,787 refused | 2.22 |
+| TCP, 2 KB transfers | 8,000/s | 41% refused | The history check did not complete | |
+
+**The release fails without the 300 plain members,** so their number is not the cause.
+
+- **The first "datagram" run used none.** The lab's nodes dial through a hook, which took host names unresolved, so the accepting side opened no session.
+  The fallback hid that, except for the count of unauthenticated packets. It is the first of the TCP runs.
+- **Each node received every block twice.** Three quarters of the blocks left a tip uncited, and the bytes match the redundant coding that producers
+  use for a contested block. We infer a cycle: late blocks cause redundancy, which makes blocks later.
+- **A producer's burst overflows its own interface.** That queue of 2,000 packets dropped about 2% of all packets, which accounts for the 5.5% of the datagrams that were lost.
+  One sampled node had measured 1.8 Gbit/s on its idle uplink, which the tunnel does not sustain beside a busy node.
