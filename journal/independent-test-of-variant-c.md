@@ -21,7 +21,7 @@ The last run missed the limits of a healthy network on uncited tips (15.9%) and 
 
 All three Byzantine runs reported the violation `unsent-transfer` (5,074, 5,051 and 1,030 entries). The nine printed IDs have the form of the lab's own
 filler (`signExpiredTransfers`). It assumes that an expired transfer gets no position, but version 4 records one as an entry.
-That cause was found by reading, and the other IDs were not inspected. The filler needs a form that version 4 drops; the checker should stay as it is.
+That cause was found by reading, and the other IDs were not inspected. The filler now cites a future slot, which gets no position in either version (`TestFillerGetsNoPosition`). The checker is unchanged.
 
 ## Stalls: `harsh`, 1% loss, 300/s
 
@@ -38,7 +38,7 @@ No run that reached the history check had a violation.
 | Upgrade from 0.3.0, 1 of 4 down | 9201 | 26, 145 | Completes and activates; 2,759 refused or open; up to 28 |
 | Upgrade, 2 of 7 down, no activation | 9202 | 145, 166 | Completes; 2,249 refused or open |
 | Upgrade, 1 of 7 down, one node every 8 s | 9203 | 166, 139 | Completes and activates; 2,209 refused or open |
-| `committee-change`, 10 nodes, 80 s | 9303 | 155, 124 | The vote during the partition timed out after 60 s, so the history was not checked. Payments and the later votes completed. The cause is unknown. |
+| `committee-change`, 10 nodes, 80 s | 9303 | 155, 124 | The vote during the partition timed out after 60 s, so the history was not checked. Payments and the later votes completed. The driver was at fault: five signers must all declare their readiness, and it never sent that of the one that had been cut off. It now does. |
 
 In the first two upgrades each restart removes the quorum. The third should keep it, but fell to 22 transfers/s for 10 s; its restarts may have overlapped.
 No run has a comparison with the previous liveness modes.

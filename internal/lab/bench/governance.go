@@ -106,6 +106,9 @@ func (r *run) applyGovernance(ctx context.Context, fault labnet.Fault) error {
 	if err := r.sendAction(ctx, proposer, state, governance.Action{Type: governance.ActionPropose, Change: change}); err != nil {
 		return fmt.Errorf("propose: %w", err)
 	}
+	if fault.Action == labnet.ActionCommittee {
+		defer r.startLateSupporters(ctx, voters, change, epochNumber)()
+	}
 	var group sync.WaitGroup
 	errs := make([]error, len(voters))
 	for index, n := range voters {
@@ -117,6 +120,22 @@ func (r *run) applyGovernance(ctx context.Context, fault labnet.Fault) error {
 	fmt.Fprintf(r.progress, "%s %v: epoch %d began on %d nodes %.1f s after the proposal\n",
 		fault.Action, fault.Members, epochNumber+1, len(voters), time.Since(startedAt).Seconds())
 	return r.checkRemovals(ctx, voters, payments)
+}
+
+// startLateSupporters calls supportChange for each node that is not in voters. It has an effect only if change is still open after
+// that node's outage: a committee of 4 or 5 signers needs the readiness of each.
+func (r *run) startLateSupporters(ctx context.Context, voters []*node, change *governance.Change, epochNumber uint32) (stopSupporters func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for _, n := range r.nodes {
+		if !slices.Contains(voters, n) {
+			group.Go(func() { _ = r.supportChange(ctx, n, change, epochNumber) }) // The voters report a change that is not enacted.
+		}
+	}
+	return func() {
+		cancel()
+		group.Wait()
+	}
 }
 
 func buildChange(current *protocol.Configuration, fault labnet.Fault) *governance.Change {
