@@ -67,7 +67,7 @@ The last six were a fault of the check. It assumed random IDs, but a fence's ID 
 
 The printed examples of the others are client-signed transfers with `DS02`. The clients' signers cite a block of version 3, so their transfers are
 [unattributed](operations-across-the-activation.md) even if they are signed after the activation, and any token's revocation rejects them. The check got no exemption,
-because signing clients must keep paying across the activation. Neither option below was built, so the scenario still fails.
+because signing clients must keep paying across the activation. Neither option below was built at first.
 
 | Option | Against it |
 |---|---|
@@ -76,6 +76,10 @@ because signing clients must keep paying across the activation. Neither option b
 
 A second run of that scenario, with the corrected check and a temporary classification, violated only `no-double-spend`, 1,435 times. Each was a `DS02` after a fence of its member,
 and 1,021 were sent after that fence. At least 1,424 were client-signed; the classification could not tell for the other 11.
+
+The [first option](operations-across-the-activation.md#the-present-rule) was then built, with a credential for more operations of version 3. With the same check, all 25 verdicts held in one run each with 65 nodes
+(346,369 responses, load average up to 139) and with `--nodes 19`. The tokens of that scenario belong to members with several nodes, so none of its revocations is confirmed within the run.
+Only `mixed-faults` therefore tests what follows a confirmed one.
 
 Of the five exemptions above, `exemptions.go` keeps only the 503 before a proven epoch, which version 4 does not change.
 

@@ -37,7 +37,7 @@ Two parts of the first design were changed:
   A limit of 10,000 names for each member is a real bound, and needs no clock. A node with a restored tokens directory and no history also finds the revocation in its snapshot.
 
 An operation or counter leg of version 3 has no credential, and on real processes both paid after a revocation that had returned 200. Ending all of them at any fence would also reject
-the payments of the member's other tokens. So the revocation first responded with 503 until their last possible expiry. [It now ends them](operations-across-the-activation.md).
+the payments of the member's other tokens. So the revocation responds with 503 until their last possible expiry. [Ending them was tried](operations-across-the-activation.md), and stopped the signing clients.
 
 ## Keys and suspensions
 

@@ -10,7 +10,7 @@ Such an operation had neither a credential nor a fingerprint, so execution had t
 
 ## Options
 
-Only the last was built. The others were rejected by reasoning.
+The last was built first. The others were rejected by reasoning.
 
 | Option | Against it |
 |---|---|
@@ -19,23 +19,49 @@ Only the last was built. The others were rejected by reasoning.
 | Every fence ends all operations of version 3 | Nodes fence their earlier revocations just after the activation. Every member that ever revoked a token would have its transfers in transit rejected. |
 | **A node states the credential of a plain transfer on version 3 too** | Chosen. Such a transfer grows by 12 to 16 bytes during the upgrade and for one lifetime after it. |
 
-## Rule
+## The first rule, and its regression
 
 Version 3 ignores an extension where no rule reads it, so a transfer can hold its credential under the tag of an exchange's agreed memo. No released rule changes.
-The root token has a constant credential until one lifetime after the activation.
+The outbox reads from the operation whether it may be a row, so its log lost the item type that stated the version.
 
-What states no credential and cites a block of version 3 is *unattributed*. It has one implied credential, which a revocation fences if the token could submit on version 3.
-Only unattributed transfers are compared with rows. The outbox reads this property from the operation, so its log lost the item type that stated the version.
+What stated no credential and cited a block of version 3 was *unattributed*. It had one implied credential, which a revocation fenced, and it was compared with rows.
+The wrong guess was that such a transfer is rare, because it must be in transit at the activation. A client's signer cites one block for up to an hour. With 65 nodes,
+`mixed-faults-activation` had 1,435 valid transfers with `DS02`, of which [1,021 were sent after the fence](bug-promise-check-was-loosened.md).
+
+## The present rule
+
+A client's batch and one that release 0.3.0 signed have the same bytes, and a Byzantine producer can hold the second for an hour. So no rule of execution can end the one and spare the other.
+These options were compared by reasoning:
+
+| For a revocation | Against it |
+|---|---|
+| Each node cancels its unattributed operations by ID | It does not know their token, so it cancels those of other tokens too. A node that is down cancels nothing. |
+| Each node states on the ledger that it has none left, and the revocation waits for all | A node with an old disk states that wrongly. |
+| **A fence ends only what states its credential, and the revocation gets 503 until the rest has expired** | Chosen. Once in a ledger's life, a confirmation takes up to an hour, and the 503 names the revocation of the payment key as the faster way. |
+
+To keep that rest small, the credential is now separate from the statement that a transfer is no row. The tag holds a byte of flags and then the credential, in every kind but an exchange.
+So the fence also ends a token's rows, returns and bulk requests of version 3, and their charges are refunded. The constant credentials for the root token and for unattributed operations are deleted.
+
+| For a transfer that may be a row | Against it |
+|---|---|
+| Delay the rows of version 4 instead, like the revocation | No files for an hour. A rerun of a half-sent file would be refused just after the upgrade. |
+| Delay them until each of the member's nodes has no row of version 3 | A node with an old disk would let a row pay twice. |
+| Recognize a row by its ID or expiry | A row can state both. |
+| **The debtor's node signs a client's batch again with a block of version 4** | Chosen. The request has a valid token that could send the same transfer as a plain one, so it is a new request. The operations keep their hashes. |
+
+The node does not do so for a batch that another member forwards: a Byzantine producer could forward a withheld row. Nor does it across a cutoff, which the new reference would evade.
+
+## Dated IDs
 
 An operation whose expiry version 3 could have admitted is exempt from the limit on its ID's time. A rejection instead would have gained nothing: any entry before the ID's time is outside the
 [argument for dated IDs](dated-ids.md), as those of version 3 already are. While such an operation can pay, another node answers its repeat with 503. It used to give a permanent 422.
 
 ## What remains
 
-A client's batch and a row that release 0.3.0 signed have the same form, and so do a bulk request with `omit_memos=true` and that of a released file command. All are unattributed, since a wrong guess
-would pay a row twice. Such a transfer gets `FF01` if it is delayed until a row of version 4 with its public fields has paid. It gets `DS02` if it is delayed past a revocation.
+A transfer still gets `FF01` after a row of version 4 with its public fields, if it cites version 3 and is not marked. That is a client's transfer through another member's node or a node without its key,
+or one that was pending at the activation, from a client, from release 0.3.0, or from a bulk request with `omit_memos=true`. A wrong guess in the other direction would pay a row twice.
 
-A counter leg cites no block. After such a revocation, one without a credential must expire later than one lifetime after the activation.
+A stolen token's counter leg or exchange of version 3 can pay until its expiry, while its revocation is unconfirmed. The first rule ended those, together with the legs of every other token and client.
 
 ## The audit
 

@@ -20,24 +20,50 @@ type Credential struct {
 	NodeData string
 }
 
-// ExtensionVersion3Credential holds the Credential of a transfer that a node admits in protocol version 3, which lacks
-// ExtensionCredential. That version ignores this tag in a transfer. See journal/operations-across-the-activation.md.
-const ExtensionVersion3Credential = ExtensionAgreedMemo
+// extensionVersion3Request describes the request for an operation that a node admits in protocol version 3, which lacks
+// ExtensionCredential and ExtensionFingerprint. Its value is a byte of flags, followed by the Credential of a named token.
+// That version reads the tag only in an exchange. See journal/operations-across-the-activation.md.
+const extensionVersion3Request = ExtensionAgreedMemo
 
-// The credentials of no named token. They occur only until one maximum lifetime after the activation of protocol version 4.
-var (
-	// UnattributedCredential is implied by an operation or counter leg of version 3 that states no credential.
-	UnattributedCredential = Credential{}
-	// RootCredential distinguishes the operations of the root token from those.
-	RootCredential = Credential{NameHash: [8]byte{1}}
-)
+// plainTransferFlag is set for a transfer that is no row of a file.
+const plainTransferFlag = 1
+
+func (o *Operation) getVersion3Request() (flags byte, credential []byte) {
+	value := o.Extensions.GetValue(extensionVersion3Request)
+	if value == nil || o.Kind == KindExchange {
+		return 0, nil
+	}
+	return value[0], value[1:]
+}
+
+// IsPlainTransfer reports whether o states that it is no row of a file.
+func (o *Operation) IsPlainTransfer() bool {
+	flags, _ := o.getVersion3Request()
+	return flags&plainTransferFlag != 0
+}
+
+// SetVersion3Request states isPlainTransfer and the encoded credential, which may be nil, in a form that is valid in protocol
+// version 3. It has no effect on an exchange, and does not update Hash.
+func (o *Operation) SetVersion3Request(isPlainTransfer bool, credential []byte) {
+	var value []byte
+	if isPlainTransfer {
+		value = append([]byte{plainTransferFlag}, credential...)
+	} else if credential != nil {
+		value = append([]byte{0}, credential...)
+	}
+	if o.Kind != KindExchange {
+		o.Extensions = o.Extensions.ReplaceValue(extensionVersion3Request, value)
+	}
+}
 
 // GetCredential returns the encoded Credential that o states, or nil.
 func (o *Operation) GetCredential() []byte {
-	if encoded := o.Extensions.GetValue(ExtensionCredential); encoded != nil || o.Kind != KindTransfer {
+	if encoded := o.Extensions.GetValue(ExtensionCredential); encoded != nil {
+		return encoded
+	} else if _, encoded = o.getVersion3Request(); len(encoded) > 0 {
 		return encoded
 	}
-	return o.Extensions.GetValue(ExtensionVersion3Credential)
+	return nil
 }
 
 // NewCredential returns the credential of a token without NodeData.

@@ -9,7 +9,7 @@ type ExtensionTag uint8
 const (
 	// ExtensionEntryProof holds the EntryProof of a return, a recall or a recall's refusal.
 	ExtensionEntryProof ExtensionTag = iota + 1
-	// ExtensionAgreedMemo, with any value, marks an exchange whose counter leg also signs the memo. See also ExtensionVersion3Credential.
+	// ExtensionAgreedMemo, with any value, marks an exchange whose counter leg also signs the memo. See also extensionVersion3Request.
 	ExtensionAgreedMemo
 	// ExtensionPredecessor holds, as a varint, the position of the marker or rejection that an operation follows.
 	ExtensionPredecessor

@@ -8,8 +8,8 @@ import (
 // loss of its payment key. Both need protocol version 4. See journal/fences.md.
 
 // MaxFencesPerMember bounds the token names with a fence. A further name evicts the one with the oldest fence. It equals the
-// number of tokens that a member's nodes can create, plus protocol.UnattributedCredential, so those nodes never cause an eviction.
-const MaxFencesPerMember = 10_001
+// number of tokens that a member's nodes can create, so those nodes never cause an eviction.
+const MaxFencesPerMember = 10_000
 
 // The suffixes of a member's keys in tableFences.
 const (
@@ -72,8 +72,6 @@ func (e *execution) deleteFence(member protocol.MemberIndex, nameHash string) ui
 	return maxLedgerSize
 }
 
-var unattributedCredential = protocol.UnattributedCredential.AppendTo(nil)
-
 // checkCredential returns protocol.OutcomeApplied if the encoded credential of member is absent or valid.
 func (e *execution) checkCredential(member protocol.MemberIndex, encoded []byte) protocol.Outcome {
 	if encoded == nil {
@@ -98,8 +96,6 @@ func (e *execution) checkRevocations(operation *protocol.Operation) protocol.Out
 	switch {
 	case e.layer.IsCutOff(operation, e.referenceTimeMs):
 		return protocol.OutcomeCutOff
-	case e.citesVersion3() && MayBeUnattributed(operation, e.maxVersion3ExpiryMs):
-		return e.checkCredential(operation.Member, unattributedCredential)
 	case len(operation.Extensions) == 0 || !operation.Kind.IsRevocable():
 		return protocol.OutcomeApplied
 	}
@@ -119,9 +115,5 @@ func (e *execution) checkCounterLegRevocations(exchange *protocol.Operation) pro
 	if exchange.ExpiresAtMs < e.layer.GetMinCounterLegExpiryMs(exchange.Creditor, e.network.Timing) {
 		return protocol.OutcomeCutOff
 	}
-	credential := exchange.Extensions.GetValue(protocol.ExtensionCounterCredential)
-	if credential == nil && exchange.ExpiresAtMs <= e.maxVersion3ExpiryMs { // A counter leg cites no block.
-		credential = unattributedCredential
-	}
-	return e.checkCredential(exchange.Creditor, credential)
+	return e.checkCredential(exchange.Creditor, exchange.Extensions.GetValue(protocol.ExtensionCounterCredential))
 }

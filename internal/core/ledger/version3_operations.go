@@ -3,8 +3,7 @@ package ledger
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // An operation that was admitted in protocol version 3 can execute for one maximum lifetime after the activation of version 4.
-// It is unattributed if it states no credential and its batch cites a block of version 3. Any token may have requested such an
-// operation, and it may be a file's row. See journal/operations-across-the-activation.md.
+// It has no fingerprint, even if it is a file's row. See journal/operations-across-the-activation.md.
 
 // findActivationSlot returns the last slot of protocol version 3, or 0 unless the ledger has changed from that version to version 4.
 func (s *Summary) findActivationSlot(network *protocol.Network) protocol.Slot {
@@ -26,9 +25,10 @@ func (s *Summary) GetMaxVersion3ExpiryMs(network *protocol.Network) int64 {
 	return network.GetSlotTimeMs(activationSlot) + network.Timing.MaxLifetimeMs
 }
 
-// MayBeUnattributed reports whether operation is unattributed in a batch that cites a block of protocol version 3.
-func MayBeUnattributed(operation *protocol.Operation, maxVersion3ExpiryMs int64) bool {
-	return operation.ExpiresAtMs <= maxVersion3ExpiryMs && operation.Kind.IsRevocable() && operation.GetCredential() == nil
+// MayBeUncheckedRow reports whether operation can be a file's row without a fingerprint, if its batch cites a block of protocol version 3.
+func MayBeUncheckedRow(operation *protocol.Operation, maxVersion3ExpiryMs int64) bool {
+	return operation.ExpiresAtMs <= maxVersion3ExpiryMs && operation.Kind == protocol.KindTransfer && !operation.IsPlainTransfer() &&
+		operation.Extensions.GetValue(protocol.ExtensionFingerprint) == nil && operation.Extensions.GetValue(protocol.ExtensionCredential) == nil
 }
 
 // citesVersion3 reports whether the executing batch cites a block of protocol version 3, after the activation of version 4.

@@ -12,7 +12,7 @@ import (
 // The first byte of a digest of public fields. Both differ from those of protocol.GetReturnDigest and outdatedKeyDigest.
 const (
 	checkedRowPrefix       = 0xff // A transfer with a fingerprint.
-	version3TransferPrefix = 0xfd // A transfer without one, for which MayBeUnattributed holds.
+	version3TransferPrefix = 0xfd // A transfer without one, for which MayBeUncheckedRow holds.
 )
 
 // encodePublicFieldsKey returns the key in tableFingerprints for the creditor, amount and currency of transfer.
@@ -31,10 +31,10 @@ func (e *execution) recordPublicFields(prefix byte, transfer *protocol.Operation
 	e.replaceFingerprintWrites(key, writes, fingerprintWrites{lastSlot: e.layer.Checkpoint.Slot})
 }
 
-// applyUncheckedTransfer is applyPostings for a transfer without a fingerprint, unless the transfer is unattributed
-// and a row that may equal it has been paid since the activation.
+// applyUncheckedTransfer is applyPostings for a transfer without a fingerprint, unless the transfer may be a row of
+// version 3, and a row that may equal it has been paid since the activation.
 func (e *execution) applyUncheckedTransfer(transfer *protocol.Operation) protocol.Outcome {
-	if !MayBeUnattributed(transfer, e.maxVersion3ExpiryMs) {
+	if !MayBeUncheckedRow(transfer, e.maxVersion3ExpiryMs) {
 		return e.applyPostings(transfer)
 	}
 	// Only the limit on the count can evict a fingerprint while such a transfer is unexpired.

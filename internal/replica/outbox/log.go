@@ -245,7 +245,7 @@ func (m *Machine) restoreRecords(scanLog LogScanner) error {
 	}
 	if err = m.resolver.sweepRecords(true); err == nil {
 		m.cancelCutOffRecords()
-		m.checkUnattributed()
+		m.checkUncheckedRows()
 		m.sequencer.startRequest(request)
 	}
 	m.metrics.setBacklog(&m.table.backlog, &m.table.blocked)

@@ -190,7 +190,7 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	if checksAll {
 		m.cancelCutOffRecords()
 	}
-	m.checkUnattributed()
+	m.checkUncheckedRows()
 	m.adoptForwarded(forwarded)
 	m.ids.pruneAnnouncements()
 	m.sequencer.advanceSequences()

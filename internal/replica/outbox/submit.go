@@ -98,7 +98,7 @@ func (s *Submission) PrepareRows() {
 
 // selectMemoForm makes the memo detachable, unless the attempt may be one of protocol version 3, or a counter leg has signed it.
 func (s *Submission) selectMemoForm(operation protocol.Operation) protocol.Operation {
-	if s.isVersion4 && !s.mayPredateVersion4 && !operation.HasAgreedMemo() {
+	if s.isVersion4 && !s.mayPredateVersion4 && (operation.Kind != protocol.KindExchange || !operation.HasAgreedMemo()) {
 		operation.MarkDetachable()
 	}
 	return operation
@@ -209,7 +209,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	if isCharged(*operation) {
 		m.limiter.chargeAdmission(1, attempt.sizeBytes)
 	}
-	m.trackUnattributed(operation, s)
+	m.trackUncheckedRow(operation, s)
 	added := m.table.addRecord(attempt)
 	m.writes.appendItem(Item{operation: operation, knownCutoffMs: attempt.knownCutoffMs, isHeld: added.holder != nil})
 	return Result{State: State{Operation: operation.GetAttempt()}, record: added, submitted: operation}

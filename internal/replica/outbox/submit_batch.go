@@ -12,9 +12,10 @@ import (
 )
 
 // AdmitBatch stores or refuses a client-signed batch of any member, whose signatures are verified. The
-// batch is sent unchanged or not at all, and the machine retains it. RequestSync must follow.
+// batch is sent whole or not at all, and the machine retains it. RequestSync must follow.
 func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Authorizer) []Result {
 	head := m.config.Store.GetHead()
+	batch = m.renewReference(batch, head)
 	results, newIndexes, obstacle := m.ids.classifyBatch(batch, head)
 	if len(newIndexes) > 0 {
 		err := cmp.Or(m.checkBatch(batch, head, newIndexes, refusal), obstacle)

@@ -94,9 +94,6 @@ func (c *chargeCounter) countCharges(ctx context.Context) error {
 // readEntries returns the member's entries from position up to endPosition, exclusive, without those that cannot hold a charge of
 // the current day.
 func (c *chargeCounter) readEntries(position uint64, head statestore.Head) (_ []ledger.Entry, endPosition uint64, _ error) {
-	if !head.Configuration.IsVersion4() {
-		return nil, head.Checkpoint.LedgerSize, nil
-	}
 	dayStartSlot := c.Network.GetSlotAt(c.Network.GetSlotTime(head.Checkpoint.Slot).Truncate(limitPeriod))
 	coveredEnd, err := c.Store.FindCoveredEnd(c.Self, position)
 	if gap, isGap := errors.AsType[*statestore.PrunedError](err); isGap && gap.FirstSlot < dayStartSlot {
@@ -157,7 +154,7 @@ func (c *chargeCounter) listPendingCharges() (map[protocol.OperationKey]tokensto
 // describeCharge returns what payment takes from the member, with the credential of the token that requested it, if any.
 func (c *chargeCounter) describeCharge(payment *protocol.Operation) tokenstore.Charge {
 	if isOwnPayment(c.Self, payment) {
-		return tokenstore.Charge{Credential: payment.Extensions.GetValue(protocol.ExtensionCredential), Amount: payment.Amount, Currency: payment.Currency}
+		return tokenstore.Charge{Credential: payment.GetCredential(), Amount: payment.Amount, Currency: payment.Currency}
 	}
 	if payment.Kind == protocol.KindExchange && payment.Creditor == c.Self {
 		leg, _ := protocol.DecodeCounterLeg(payment.Payload) // This node has signed the leg, or the ledger has applied it.

@@ -29,7 +29,7 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 	if err := s.checkOfferExpiry(&terms.Exchange); err != nil {
 		return err
 	}
-	terms.SetCredential(s.encodeCounterCredential(getToken(request)))
+	terms.SetCredential(s.encodeCredential(getToken(request)))
 	leg, err := s.signLimitedCounterLeg(request, terms.Exchange, terms.Leg)
 	if err != nil {
 		return readiness.replaceStaleError(err)

@@ -43,7 +43,7 @@ func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (proto
 		b.requestErr = cmp.Or(b.requestErr, err)
 		return operation, err
 	} else if err == nil && b.server.mayAdmitVersion3Expiry() {
-		markAsPlain(&operation)
+		operation.SetVersion3Request(true, nil)
 	}
 	return b.server.sealMemo(operation, err)
 }

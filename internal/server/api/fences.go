@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -16,8 +17,6 @@ import (
 // errNoFence means that a revocation proceeds without a fence: the ledger has none, this node has no payment key to sign one,
 // or the token could submit nothing.
 var errNoFence = errors.New("this node has signed no fence")
-
-var rootCredential = protocol.RootCredential.AppendTo(nil)
 
 // encodeCredential returns the credential for the operations of token, or nil if they carry none.
 func (s *server) encodeCredential(token *tokenstore.Token) []byte {
@@ -32,47 +31,29 @@ func (s *server) mayAdmitVersion3Expiry() bool {
 	return s.Store.MayPredateVersion4(s.Store.GetHead().Checkpoint.Slot)
 }
 
-// markAsPlain reserves the protocol.ExtensionVersion3Credential of transfer, which has no duplicate check, for attributeOperations.
-func markAsPlain(transfer *protocol.Operation) {
-	transfer.Extensions = transfer.Extensions.ReplaceValue(protocol.ExtensionVersion3Credential, rootCredential)
-}
-
 // mayHoldUncheckedRows reports whether request has the form in which the file commands of releases up to 0.3.0 send or repeat rows.
 func mayHoldUncheckedRows(request *http.Request) bool {
 	return request.URL.Path == "/v1/transfers/bulk" && request.URL.Query().Get("omit_memos") == "true"
 }
 
-// attributeOperations gives operations the credential of token. With mayPredateVersion4, only those of markAsPlain get one,
-// and the others stay unattributed. See journal/operations-across-the-activation.md.
+// attributeOperations gives operations the credential of the request's token. With mayPredateVersion4, that has the form of protocol
+// version 3, which an exchange lacks. See journal/operations-across-the-activation.md.
 func (s *server) attributeOperations(request *http.Request, operations []protocol.Operation, mayPredateVersion4 bool) {
 	token := getToken(request)
-	var credential, version3Credential []byte
-	switch {
-	case mayPredateVersion4 && mayHoldUncheckedRows(request):
-	case mayPredateVersion4 && token.IsRoot():
+	if !mayPredateVersion4 {
+		addCredential(operations, s.encodeCredential(token))
 		return
-	case mayPredateVersion4:
-		version3Credential = token.GetCredential().AppendTo(nil)
-	case token.IsRoot() && s.mayAdmitVersion3Expiry():
-		credential = rootCredential
-	default:
-		credential = s.encodeCredential(token)
 	}
+	var credential []byte
+	if !token.IsRoot() {
+		credential = s.Tokens.EncodeCredential(token)
+	}
+	mayHoldRows := mayHoldUncheckedRows(request)
 	for index := range operations {
-		if operation := &operations[index]; operation.GetCredential() != nil {
-			operation.Extensions = operation.Extensions.ReplaceValue(protocol.ExtensionVersion3Credential, version3Credential)
+		if operation := &operations[index]; operation.Kind.IsRevocable() {
+			operation.SetVersion3Request(operation.IsPlainTransfer() && !mayHoldRows, credential)
 		}
 	}
-	addCredential(operations, credential)
-}
-
-// encodeCounterCredential is encodeCredential for a counter leg. A leg of the root token states a credential only while a fence
-// would end it without one.
-func (s *server) encodeCounterCredential(token *tokenstore.Token) []byte {
-	if token.IsRoot() && s.mayAdmitVersion3Expiry() && (tokenLedger{s}).IsFenced(protocol.UnattributedCredential) {
-		return rootCredential
-	}
-	return s.encodeCredential(token)
 }
 
 // addCredential sets the protocol.ExtensionCredential of operations, unless credential is nil.
@@ -120,9 +101,6 @@ func (s *server) fenceName(ctx context.Context, name string, revocationIDs []pro
 	for {
 		expiresAtMs := s.newRevocationExpiryMs()
 		operations := slices.Insert(s.buildRevocations(expiresAtMs, revocationIDs), 0, s.buildFence(credential, expiresAtMs))
-		if s.mayHaveUnattributedOperations(name) {
-			operations = append(operations, s.buildFence(protocol.UnattributedCredential, expiresAtMs))
-		}
 		results, err := s.finalizeRevocations(ctx, operations)
 		if errors.Is(err, outbox.ErrNoPaymentKey) {
 			return errNoFence
@@ -139,27 +117,23 @@ func (s *server) fenceName(ctx context.Context, name string, revocationIDs []pro
 	}
 }
 
-// mayHaveUnattributedOperations reports whether an operation or counter leg without a credential, which a token with name requested
-// in protocol version 3, can still pay in version 4.
-func (s *server) mayHaveUnattributedOperations(name string) bool {
+// checkVersion3OperationsEnded fails while a token with name can have requested, in protocol version 3, something that can still pay.
+// No fence ends a counter leg or an exchange of that version, or an operation that release 0.3.0 accepted: those have no
+// credential, and execution cannot tell them from those that a client signed. Only their expiry or a cutoff ends them.
+func (s *server) checkVersion3OperationsEnded(name string) error {
 	head, activation := s.Store.GetHead(), s.Store.GetLastVersion3Checkpoint()
-	hasCutoff := head.Governance.GetMemberTimes(s.Self).CutoffAtMs > s.Network.GetSlotTimeMs(activation.Slot)
-	if activation.Slot == 0 || hasCutoff || !s.mayAdmitVersion3Expiry() || head.Records.IsFenced(s.Self, protocol.UnattributedCredential) {
-		return false
-	}
+	activationMs := s.Network.GetSlotTimeMs(activation.Slot)
 	couldSubmit := func(token *tokenstore.Token) bool {
 		return token.GetName() == name && token.HasScope(client.ScopeSubmit) && token.GetCredential().LedgerSize < activation.LedgerSize
 	}
-	return !s.isOnlyNode() || slices.ContainsFunc(s.Tokens.ListTokens(), couldSubmit) // Another node can have further tokens with name.
-}
-
-// checkVersion3OperationsEnded fails if a revocation of name has not ended the unattributed operations, because fenceName returned errNoFence.
-func (s *server) checkVersion3OperationsEnded(name string) error {
-	if !s.mayHaveUnattributedOperations(name) {
+	if activation.Slot == 0 || !s.mayAdmitVersion3Expiry() || head.Governance.GetMemberTimes(s.Self).CutoffAtMs > activationMs ||
+		(s.isOnlyNode() && !slices.ContainsFunc(s.Tokens.ListTokens(), couldSubmit)) { // Another node can have further tokens with name.
 		return nil
 	}
 	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
-		"token %q is revoked, but what it requested before protocol version 4 may still pay; repeat the request at a node that has the payment key", name)
+		"token %q is revoked, but an exchange or counter leg that it requested before protocol version 4, or a payment that release 0.3.0 accepted from it, "+
+			"can pay until %s; repeat the request after that time, or revoke the payment key first",
+		name, time.UnixMilli(activationMs+s.Network.Timing.MaxLifetimeMs).UTC().Format(time.RFC3339Nano))
 }
 
 // republishFences submits the fences that the ledger lacks: after a stall or a lost outbox, or for a node without a payment key.

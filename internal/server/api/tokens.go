@@ -134,5 +134,5 @@ func (s *server) checkFencesAreActive(name string) error {
 	}
 	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 		"token %q is revoked, but in protocol version 3 any payment or counter leg that it has requested can pay until its expiry, for at most %d ms; "+
-			"repeat the request once version 4 is active", name, s.Network.Timing.MaxLifetimeMs)
+			"repeat the request once version 4 has been active for that long", name, s.Network.Timing.MaxLifetimeMs)
 }

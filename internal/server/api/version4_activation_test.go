@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/json"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
@@ -129,47 +131,124 @@ func TestPlainTransfersPayAtANodeThatHoldsARowOfVersion3(t *testing.T) {
 	r.assertAuditPasses()
 }
 
-func TestRevocationEndsTheOperationsOfVersion3(t *testing.T) {
+// revokeAfterActivation requires that the fence of the token clerk becomes final, and that its revocation is not confirmed.
+func revokeAfterActivation(t *testing.T, ledger *apitest.Ledger, node *apitest.Node) {
+	result := make(chan error, 1)
+	go func() { result <- getError(node.Client.RevokeToken(t.Context(), "clerk")) }()
+	ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+	require.ErrorContains(t, <-result, "can pay until")
+}
+
+func newDebtorSigner(t *testing.T, node *apitest.Node) *client.Signer {
+	seed := protocoltest.GetSeed(0, "payment")
+	return must(client.NewSigner(must(node.Client.GetNetwork(t.Context())), remitter, ed25519.NewKeyFromSeed(seed[:])))
+}
+
+func TestRevocationEndsOnlyItsTokensOperationsOfVersion3(t *testing.T) {
 	for _, isSignedAgain := range []bool{false, true} {
 		r, ctx := newVersion3Remittances(t), t.Context()
-		stopped, offer := r.AddRestartableNode(), newOffer("")
-		stolen, stolenRow, own, later := newTransfer("1"), newFileRow(""), newTransfer("2"), newTransfer("4")
-		offer.CounterLeg = must(connectWithToken(t, r.Nodes[0], submittingClerk).Client.SignCounterLeg(ctx, offer))
-		must(connectWithToken(t, stopped, submittingClerk).Client.SubmitTransfers(ctx, []client.TransferRequest{stolen, stolenRow}, client.Options{}))
+		stopped, otherRequest := r.AddRestartableNode(), submittingClerk
+		otherRequest.Name = "other"
+		connectWithToken(t, r.Nodes[0], submittingClerk)
+		thief, other := connectWithToken(t, stopped, submittingClerk).Client, connectWithToken(t, stopped, otherRequest).Client
+		stolen, stolenRow, stolenBulkItem, later := newTransfer("1"), newFileRow(""), newTransfer("8"), newTransfer("4")
+		own, otherRow, otherBulkItem := newTransfer("2"), newFileRow(""), newTransfer("16")
+		must(thief.SubmitTransfers(ctx, []client.TransferRequest{stolen, stolenRow}, client.Options{}))
+		must(thief.SubmitTransfers(ctx, []client.TransferRequest{stolenBulkItem}, client.Options{OmitMemos: true}))
+		must(other.SubmitTransfers(ctx, []client.TransferRequest{otherRow, otherBulkItem}, client.Options{OmitMemos: true}))
 		must(stopped.Client.SubmitTransfer(ctx, own, client.Options{}))
-		delayed := r.DelayBatches(3)
+		delayed := r.DelayBatches(6)
 		r.StopNode(stopped)
 		r.CommitActivation(protocol.Version4)
-		revokeWhileFinalizing(t, r.Ledger, r.Nodes[0])
+		revokeAfterActivation(t, r.Ledger, r.Nodes[0])
 		if !isSignedAgain {
 			r.CommitDelayedBatches(delayed)
 		}
 		r.StartAfterCatchUp(stopped)
 		must(stopped.Client.SubmitTransfer(ctx, later, client.Options{}))
-		for id, expected := range map[string]string{stolen.ID: "rejected DS02", stolenRow.ID: "rejected DS02", own.ID: "final ", later.ID: "final "} {
-			require.Equal(t, expected, finalizeTransfer(t, r.Ledger, stopped, id))
+		for _, transfer := range []client.TransferRequest{stolen, stolenRow, stolenBulkItem} {
+			require.Equal(t, "rejected DS02", finalizeTransfer(t, r.Ledger, stopped, transfer.ID), transfer.Amount)
 		}
-
-		r.StartFinalizing()
-		r.expectState(client.StatusRejected, "DS02")(r.creditor.SubmitExchange(ctx, offer.ExchangeRequest, untilTerminal))
-		offer = newOffer("")
-		offer.CounterLeg = must(r.debtor.SignCounterLeg(ctx, offer))
-		r.expectState(client.StatusFinal, "")(r.creditor.SubmitExchange(ctx, offer.ExchangeRequest, untilTerminal))
-		r.assertBalance(remitter, "999984.00", "0.00")
+		for _, transfer := range []client.TransferRequest{own, otherRow, otherBulkItem, later} {
+			require.Equal(t, "final ", finalizeTransfer(t, r.Ledger, stopped, transfer.ID), transfer.Amount)
+		}
 		r.assertAuditPasses()
 	}
 }
 
-func TestRevocationOfATokenThatCouldNotSubmitInVersion3SparesItsRows(t *testing.T) {
+func TestSignerOfVersion3PaysAfterARevocation(t *testing.T) {
 	r, ctx := newVersion3Remittances(t), t.Context()
-	stopped, row := r.AddRestartableNode(), newFileRow("")
-	must(stopped.Client.SubmitTransfer(ctx, row, client.Options{}))
-	r.StopNode(stopped)
-	r.CommitActivation(protocol.Version4)
+	signer, offer := newDebtorSigner(t, r.Nodes[0]), newOffer("")
 	connectWithToken(t, r.Nodes[0], submittingClerk)
-	revokeWhileFinalizing(t, r.Ledger, r.Nodes[0])
-	r.StartAfterCatchUp(stopped)
-	require.Equal(t, "final ", finalizeTransfer(t, r.Ledger, stopped, row.ID))
+	r.CommitActivation(protocol.Version4)
+	revokeAfterActivation(t, r.Ledger, r.Nodes[0])
+	r.StartFinalizing()
+	for _, node := range []*client.Client{r.debtor, r.other} {
+		results := must(node.SubmitBatch(ctx, must(signer.SignTransfers(newTransfer("1")))[0], untilTerminal))
+		require.Equal(t, client.StatusFinal, results[0].Status)
+	}
+	offer.CounterLeg = must(signer.SignCounterLeg(offer))
+	r.expectState(client.StatusFinal, "")(r.creditor.SubmitExchange(ctx, offer.ExchangeRequest, untilTerminal))
+	r.assertAuditPasses()
+}
+
+func TestRevocationIsConfirmedOnlyOnceNoCounterLegOfVersion3CanPay(t *testing.T) {
+	ledger, ctx := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)), t.Context()
+	node := ledger.Nodes[0]
+	clerk := connectWithToken(t, node, submittingClerk).Client
+	must(node.Client.CreateToken(ctx, client.TokenRequest{Name: "reader", Scopes: []client.Scope{client.ScopeRead}}))
+	ledger.CommitActivation(protocol.Version4)
+	must(node.Client.CreateToken(ctx, client.TokenRequest{Name: "later", Scopes: submittingClerk.Scopes}))
+	revokeAfterActivation(t, ledger, node)
+	ledger.StartFinalizing()
+	assertCode(t, client.CodeUnauthenticated, getError(clerk.SubmitTransfer(ctx, newTransfer("1"), client.Options{})))
+	require.NoError(t, getError(node.Client.RevokeToken(ctx, "reader")))
+	require.NoError(t, getError(node.Client.RevokeToken(ctx, "later")))
+	ledger.PassDuplicateWindow()
+	require.NoError(t, getError(node.Client.RevokeToken(ctx, "clerk")))
+}
+
+func TestSignerOfVersion3PaysAfterARowWithItsAmount(t *testing.T) {
+	r, ctx := newVersion3Remittances(t), t.Context()
+	signer := newDebtorSigner(t, r.Nodes[0])
+	r.CommitActivation(protocol.Version4)
+	r.submitWhileFinalizing(newFileRow("january"))
+	r.StartFinalizing()
+	batch := must(signer.SignTransfers(newTransfer("100")))[0]
+	for _, node := range []*client.Client{r.debtor, r.debtor, r.other} {
+		require.Equal(t, client.StatusFinal, must(node.SubmitBatch(ctx, batch, untilTerminal))[0].Status)
+	}
+	r.assertBalance(remitter, "999800.00", "0.00")
+	r.assertAuditPasses()
+}
+
+func TestSignerOfVersion3DoesNotPayAfterACutoff(t *testing.T) {
+	fixture := protocoltest.NewVersion3Fixture(5, 5, 5)
+	member := fixture.Genesis.Configuration.Members[0]
+	member.IsProducer, member.IsSigner = false, false
+	ledger := apitest.NewLedgerFrom(t, 2, fixture)
+	f, signer, transfer := cutoffFixture{ledger, t, ledger.Nodes[0]}, newDebtorSigner(t, ledger.Nodes[0]), newTransfer("100")
+	f.CommitActivation(protocol.Version4)
+	f.enactChange(governance.Change{Suspend: []string{remitter}})
+	f.enactChange(governance.Change{Reinstate: []string{remitter}})
+	f.StartFinalizing()
+	require.Equal(t, "DS02", must(f.node.Client.SubmitBatch(t.Context(), must(signer.SignTransfers(transfer))[0], untilTerminal))[0].Reason)
+}
+
+func TestTransferOfVersion3ReturnsItsAmountToTheDailyLimit(t *testing.T) {
+	r, ctx := newVersion3Remittances(t), t.Context()
+	node, earlier, later := r.Nodes[0], newTransfer("30"), newTransfer("50")
+	earlier.CreditAccount, later.CreditAccount = "unknown", "unknown"
+	clerk := connectWithLimit(t, node, client.TokenLimit{Daily: "100"})
+	must(clerk.SubmitTransfer(ctx, earlier, client.Options{}))
+	require.Equal(t, "rejected AC03", finalizeTransfer(t, r.Ledger, node, earlier.ID))
+	require.Equal(t, "0.00", getSpentToday(t, node))
+	must(clerk.SubmitTransfers(ctx, []client.TransferRequest{later}, client.Options{OmitMemos: true}))
+	delayed := r.DelayBatches(1)
+	r.CommitActivation(protocol.Version4)
+	r.CommitDelayedBatches(delayed)
+	require.Equal(t, "rejected AC03", finalizeTransfer(t, r.Ledger, node, later.ID))
+	require.Equal(t, "0.00", getSpentToday(t, node))
 }
 
 func newFutureDatedTransfer() client.TransferRequest {

@@ -153,9 +153,9 @@ func (r *replayer) selectReference(entry ledger.Entry) protocol.Reference {
 		minTimeMs = idTimeMs - timing.MaxLifetimeMs
 	}
 	// After a cutoff, a batch that cites protocol version 3 gives protocol.OutcomeCutOff instead.
-	mayBeUnattributed := (entry.Outcome == protocol.OutcomeFenced || entry.Outcome == protocol.OutcomeOutdatedFingerprint) &&
-		ledger.MayBeUnattributed(operation, maxVersion3ExpiryMs) && !r.head.IsCutOff(operation, minTimeMs)
-	if mayBeUnattributed || operation.Kind == protocol.KindGovernance || entry.Outcome == protocol.OutcomeCutOff {
+	mayBeUncheckedRow := entry.Outcome == protocol.OutcomeOutdatedFingerprint &&
+		ledger.MayBeUncheckedRow(operation, maxVersion3ExpiryMs) && !r.head.IsCutOff(operation, minTimeMs)
+	if mayBeUncheckedRow || operation.Kind == protocol.KindGovernance || entry.Outcome == protocol.OutcomeCutOff {
 		reference.Slot = min(reference.Slot, r.network.GetSlotAt(time.UnixMilli(minTimeMs+timing.SlotMs-1)))
 	}
 	return reference
