@@ -55,7 +55,7 @@ type Header struct {
 	PreferredStride uint8
 	// QueueDelayMs is the producer's report of how long work waits in its node. Version 1 omits it.
 	QueueDelayMs uint16
-	// LateProducers are those whose recent blocks this producer accepted late. Version 1 omits them.
+	// LateProducers are the reports of release 0.3.0 and earlier. This build makes none, and ignores them. Version 1 omits them.
 	LateProducers []MemberIndex
 	Signature     Signature
 

@@ -14,3 +14,17 @@ type SendWindowView interface {
 	// GetSendWindow returns the bytes that the connection for batches to member carries in its next round trip, or 0 if unknown.
 	GetSendWindow(member MemberIndex) int
 }
+
+// JitterView is implemented by a PeerView that measures how its delays vary.
+type JitterView interface {
+	// GetJitter returns how much longer than half of the round trip a slow message to member takes.
+	GetJitter(member MemberIndex) time.Duration
+}
+
+// GetJitter returns 0 unless peers is a JitterView.
+func GetJitter(peers PeerView, member MemberIndex) time.Duration {
+	if view, isMeasured := peers.(JitterView); isMeasured {
+		return view.GetJitter(member)
+	}
+	return 0
+}

@@ -114,9 +114,6 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 	if notice := c.lagNotifier.takeDueNotice(now, c.config.Network.GetPeerEpoch(), c.core.IsLagging()); len(notice.Recipients) > 0 {
 		r.send(notice)
 	}
-	if output.RelayLimits != nil {
-		r.peers.broadcaster.SetRelayLimits(output.RelayLimits)
-	}
 	if len(output.Certificates) > 0 {
 		r.peers.voteFilter.AddCertificates(output.Certificates...)
 	}

@@ -52,6 +52,11 @@ func (p *currentPeers) GetRoundTripTime(member protocol.MemberIndex) (time.Durat
 	return p.connected.GetRoundTripTime(member)
 }
 
+// GetJitter implements protocol.JitterView.
+func (p *currentPeers) GetJitter(member protocol.MemberIndex) time.Duration {
+	return protocol.GetJitter(p.connected, member)
+}
+
 // GetUplink implements protocol.UplinkView.
 func (p *currentPeers) GetUplink() protocol.Uplink { return protocol.GetUplink(p.connected) }
 

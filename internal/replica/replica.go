@@ -37,7 +37,7 @@ type Driver interface {
 	// EnqueueRequest queues a request for a catchup.Server, or drops it.
 	EnqueueRequest(from protocol.MemberIndex, request protocol.Message)
 	// EnqueuePublication queues a block for Replica.PublishBlock, or drops it.
-	EnqueuePublication(protocol.Publication)
+	EnqueuePublication(*protocol.Block)
 	// StartWrite makes write durable, and then calls Replica.CompleteWrite. Writes to different stores are independent.
 	StartWrite(write Write)
 	// HasRecentBlock reports whether the block store has a block. False only costs a verification.
@@ -110,7 +110,7 @@ func (r *Replica) HandleFrame(from protocol.MemberIndex, frame Frame) error {
 func (r *Replica) SendEnvelope(envelope protocol.Envelope) { r.send(envelope) }
 
 // PublishBlock encodes and sends a block from Driver.EnqueuePublication. After an error the node must stop.
-func (r *Replica) PublishBlock(block protocol.Publication) error {
+func (r *Replica) PublishBlock(block *protocol.Block) error {
 	return r.peers.broadcaster.PublishBlock(block)
 }
 

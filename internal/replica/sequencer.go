@@ -40,7 +40,7 @@ type Write struct {
 // effects is the work that a machine has released. Its parts may run at once and in any order.
 type effects struct {
 	envelopes    []protocol.Envelope
-	publications []protocol.Publication
+	publications []*protocol.Block
 	writes       []Write
 	events       []consensus.Event
 }

@@ -38,7 +38,7 @@ func newVoteWrite(records ...[]byte) Write { return Write{Store: VoteLog, Record
 
 func TestSequencerReleasesEachEffectAfterItsWrites(t *testing.T) {
 	var s sequencer
-	blocks := []protocol.Publication{{}}
+	blocks := []*protocol.Block{{}}
 	first, second := consensus.Commit{Diffs: make([]*ledger.Diff, 1)}, consensus.Commit{Diffs: make([]*ledger.Diff, 2)}
 	checkSteps(t, []sequencerStep{
 		{s.addOutput(consensus.Output{ProducedBlocks: blocks}), effects{writes: []Write{blockSync}}},

@@ -25,7 +25,7 @@ func GetSlack(self protocol.MemberIndex, message protocol.Message) time.Duration
 	switch messageRange := message.GetType().GetRange(); {
 	case IsBulk(message), messageRange == protocol.FirstSnapshotMessageType, messageRange == protocol.FirstBackfillMessageType:
 		return historySlack
-	case messageRange == protocol.FirstFetchMessageType, isShard && shard.IsRebroadcast:
+	case messageRange == protocol.FirstFetchMessageType:
 		return responseSlack
 	case isShard && shard.Producer != self:
 		return relayedShardSlack

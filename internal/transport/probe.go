@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -116,4 +118,12 @@ func (f *sampleFilter) addSample(latest sample) {
 		maxError := latest.roundTrip / 2
 		f.clockOffset = max(latest.clockOffset-maxError, min(f.clockOffset, latest.clockOffset+maxError))
 	}
+}
+
+// computeJitter returns the difference between the second longest and the shortest round trip. The longest may be that of
+// a retransmitted probe, which says nothing about the messages that parity protects.
+func (f *sampleFilter) computeJitter() time.Duration {
+	window := f.window
+	slices.SortFunc(window[:], func(a, b sample) int { return cmp.Compare(b.roundTrip, a.roundTrip) })
+	return max(0, window[1].roundTrip-f.roundTrip)
 }

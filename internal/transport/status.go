@@ -32,6 +32,17 @@ func (t *Transport) GetRoundTripTime(member protocol.MemberIndex) (time.Duration
 	return roundTrip, roundTrip != 0
 }
 
+// GetJitter implements protocol.JitterView.
+func (t *Transport) GetJitter(member protocol.MemberIndex) time.Duration {
+	p := t.membership.Load().findPeer(member)
+	if p == nil {
+		return 0
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.samples.computeJitter()
+}
+
 // GetSendWindow implements protocol.SendWindowView without taking a lock.
 func (t *Transport) GetSendWindow(member protocol.MemberIndex) int {
 	if p := t.membership.Load().findPeer(member); p != nil {

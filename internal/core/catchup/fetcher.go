@@ -114,8 +114,6 @@ type Fetcher struct {
 	epochNumber   uint32        // The lowest epoch whose end is not final.
 	highestSlot   protocol.Slot // Of an accepted block.
 
-	// quarantinedProducers are those on whose word nothing is requested.
-	quarantinedProducers []protocol.MemberIndex
 	// requestDelay postpones every request and timeout, since the item may be in this node's own queues.
 	requestDelay time.Duration
 	queueDelay   time.Duration // The requestDelay that a lack of CPU time calls for.

@@ -25,8 +25,6 @@ type linkMeter struct {
 	startedAt, sampledAt time.Time
 	// minDelay is that of the current interval, and estimate is at most that of the last complete one.
 	minDelay, estimate time.Duration
-	// retransmissionDelay is what packet loss adds to most blocks. It is no queue, and fewer requests do not shorten it.
-	retransmissionDelay time.Duration
 	// recentBytes is a sum of bulk deliveries that decays with bulkWindowTime, as of deliveredAt.
 	recentBytes int
 	deliveredAt time.Time
@@ -63,11 +61,8 @@ func (m *linkMeter) getExcessDelay(now time.Time) time.Duration {
 	if now.Sub(m.sampledAt) > maxLinkSilence {
 		return 0
 	}
-	return max(0, m.estimate-regularLinkDelay-m.retransmissionDelay)
+	return max(0, m.estimate-regularLinkDelay)
 }
-
-// SetRetransmissionDelay sets what packet loss adds to the delay of a large message.
-func (f *Fetcher) SetRetransmissionDelay(delay time.Duration) { f.link.retransmissionDelay = delay }
 
 // getRequestDelay returns by how much every request and timeout is postponed.
 func (f *Fetcher) getRequestDelay(now time.Time) time.Duration {

@@ -66,11 +66,6 @@ func (f *Fetcher) SetExcessQueueDelay(delay time.Duration) {
 	f.queueDelay = min(queueCount*delay, maxRequestDelay)
 }
 
-// SetQuarantinedProducers stops the requests that only the blocks of producers need.
-func (f *Fetcher) SetQuarantinedProducers(producers []protocol.MemberIndex) {
-	f.quarantinedProducers = producers
-}
-
 // GetDeadline returns when Advance is next needed, or zero.
 func (f *Fetcher) GetDeadline() time.Time {
 	if len(f.pending) == 0 {
@@ -104,9 +99,6 @@ func (f *Fetcher) Advance(now time.Time) {
 		})
 		if f.memberRoots[member] = roots; len(roots) == 0 {
 			delete(f.memberRoots, member)
-		}
-		if slices.Contains(f.quarantinedProducers, member) {
-			continue
 		}
 		for _, live := range roots {
 			f.visitPast(current, live, member)

@@ -7,8 +7,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// An old block, or an equivocator's, is accepted only as a dependency. A producer that cites one rebroadcasts it,
-// and it may overtake the block that needs it. Refused bodies are therefore kept briefly.
+// An old block, or an equivocator's, is accepted only as a dependency. It may overtake the block that needs it,
+// so refused bodies are kept briefly.
 const (
 	unclaimedLifetime = 2 * time.Second
 	maxUnclaimedCount = 64

@@ -84,9 +84,6 @@ func (c *Core) handleCertificate(now time.Time, certificate *protocol.Certificat
 	anchor := certificate.GetAnchor()
 	if certificate.Kind == protocol.VoteFinalize {
 		c.addFinalization(now, certificate)
-		for _, signature := range certificate.Signatures {
-			c.selector.RecordFinalizeVote(now, signature.Signer)
-		}
 	}
 	if anchor.View.Compare(c.chain.anchor.View) <= 0 {
 		return

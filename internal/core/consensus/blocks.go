@@ -27,7 +27,8 @@ func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool {
 
 func (h fetcherHost) StoreBody(now time.Time, block *protocol.Block) {
 	h.config.Blocks.AddBlock(block)
-	h.selector.RecordArrival(now, block.Header, h.getForkChoiceState(now).DelayBound)
+	h.selector.RecordArrival(now, block.Header)
+	h.recordBody(now, block.Header)
 }
 
 func (h fetcherHost) AcceptBlock(now time.Time, header *protocol.Header) bool {

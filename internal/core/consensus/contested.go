@@ -6,17 +6,17 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
-	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // A producer imports blocks on the budgets of many peers, but the other nodes import its block on its budget
 // alone. So a block is contested if another node may have to charge a budget for it, and an own block adds
-// to the past of its anchor at most one of them for each third producer, within these bounds, and the bytes of
-// one full block. The excess is left for a later block (journal/asymmetric-state.md).
+// to the past of its anchor at most one of them for each third producer, within these bounds.
+// The excess is left for a later block (journal/asymmetric-state.md).
 const (
 	minCitedContestedCount = 4
 	maxCitedContestedCount = 32
+	maxCitedContestedBytes = 1 << 20
 )
 
 // contestReason says why another honest node may refuse a block that this one has accepted.
@@ -56,18 +56,19 @@ func (c *Core) settleContestedBlocks() {
 	})
 }
 
-// newCitationQuota returns the quota of an own block whose selected parent is the anchor block.
-func (c *Core) newCitationQuota(now time.Time, epoch *protocol.Epoch) dag.Quota {
+// newCitationQuota returns the quota of an own block whose selected parent is the anchor block. A block that
+// fails isCitable exceeds it.
+func (c *Core) newCitationQuota(now time.Time, epoch *protocol.Epoch, isCitable func(*dag.Block) bool) dag.Quota {
 	blockCount := min(max(len(epoch.Producers)/3, minCitedContestedCount), maxCitedContestedCount)
 	return dag.Quota{
-		Limit: dag.Totals{Blocks: uint64(blockCount), Bytes: uint64(epoch.Parameters.MaxBlockBytes)},
+		Limit: dag.Totals{Blocks: uint64(blockCount), Bytes: maxCitedContestedBytes},
 		GetCost: func(block *dag.Block) dag.Totals {
 			reason := c.contested[block]
-			if reason == reasonForgeableAnchor {
+			if reason == reasonForgeableAnchor || !isCitable(block) {
 				return dag.Totals{Blocks: maxCitedContestedCount + 1}
 			}
 			if reason == reasonEquivocation || (reason == reasonBackfill && c.mayEquivocate(now, block)) {
-				return dag.Totals{Blocks: 1, Bytes: uint64(min(int(block.BodySizeBytes), epoch.Parameters.MaxBlockBytes))}
+				return dag.Totals{Blocks: 1, Bytes: uint64(block.BodySizeBytes)}
 			}
 			return dag.Totals{}
 		},
@@ -93,10 +94,10 @@ func (c *Core) dependsOnEquivocator(now time.Time, block *dag.Block) bool {
 
 // findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil, and the
 // quota that it leaves for the other parents.
-func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protocol.Slot, availability *forkchoice.Availability) (best *dag.Block, _ dag.Quota) {
-	quotas := map[*dag.Block]dag.Quota{c.chain.anchorBlock: limitRareBlocks(c.newCitationQuota(now, epoch), availability)}
+func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protocol.Slot, isCitable func(*dag.Block) bool) (best *dag.Block, _ dag.Quota) {
+	quotas := map[*dag.Block]dag.Quota{c.chain.anchorBlock: c.newCitationQuota(now, epoch, isCitable)}
 	for _, block := range c.chain.descendants[1:] { // Each follows its selected parent.
-		if parentQuota, isCitable := quotas[block.SelectedParent]; isCitable && c.dag.KeepsMergeMargin(block) {
+		if parentQuota, hasQuota := quotas[block.SelectedParent]; hasQuota && c.dag.KeepsMergeMargin(block) {
 			if quota, isWithinQuota := parentQuota.SubtractCosts(block.GetMergeset(), []*dag.Block{block}); isWithinQuota {
 				quotas[block] = quota
 			}
@@ -104,9 +105,8 @@ func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protoco
 	}
 	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
 	isUsable := func(block *dag.Block) bool {
-		_, isCitable := quotas[block]
-		canBeParent := isCitable && block.Slot < firstSlot && dag.CanFollowAnchor(c.chain.anchor, block.Anchor)
-		return canBeParent && (block == c.chain.anchorBlock || availability.IsExtensible(block))
+		_, hasQuota := quotas[block]
+		return hasQuota && block.Slot < firstSlot && dag.CanFollowAnchor(c.chain.anchor, block.Anchor)
 	}
 	best = c.selector.FindParent(c.getForkChoiceState(now), isUsable)
 	return best, quotas[best]

@@ -6,14 +6,13 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
-	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // Members 1 to 3 each cite two blocks of member 0, which has equivocated. Every citing block is within the
 // quota by itself.
 func TestOwnBlockCitesOnlyWhatPeersCanImport(t *testing.T) {
-	const maxCitedBytes = forkchoice.MaxRareBytes
+	const maxCitedBytes = 1 << 20
 	for name, testCase := range map[string]struct {
 		getSlot       func(number int) protocol.Slot
 		sizeBytes     uint32

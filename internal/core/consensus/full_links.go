@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -13,8 +12,9 @@ import (
 const (
 	// Distance and a retransmission delay most blocks by less than regularDelayFactor times the network's Δ. On a slow network,
 	// twice that still counts as regular: an attack under packet loss there needs the prompt repeats that a link delay suppresses.
-	regularDelayFactor = 3
-	linkDelayInterval  = 100 * time.Millisecond
+	regularDelayFactor    = 3
+	slowNetworkDelayBound = 300 * time.Millisecond
+	linkDelayInterval     = 100 * time.Millisecond
 	// From saturatedLinkDelay on, a producer reports full links even if its own has room.
 	saturatedLinkDelay = 2 * time.Second
 	// At this lateness of its uplink, a producer's blocks are empty.
@@ -31,7 +31,7 @@ type linkDelaySample struct {
 func (c *Core) GetLinkDelay(now time.Time) time.Duration {
 	if now.Sub(c.linkDelay.takenAt).Abs() >= linkDelayInterval {
 		regularDelay := regularDelayFactor * c.voting.GetDelayBound()
-		if c.voting.GetDelayBound() >= forkchoice.SlowNetworkDelayBound {
+		if c.voting.GetDelayBound() >= slowNetworkDelayBound {
 			regularDelay *= 2
 		}
 		excessDelay := c.selector.GetCommonDelay(now, len(c.chain.epoch.Producers)) - regularDelay

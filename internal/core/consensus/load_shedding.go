@@ -9,7 +9,7 @@ import (
 const (
 	// sheddingQueueDelay is the queue delay above which the node sheds speculative work. One full block causes less.
 	sheddingQueueDelay = 50 * time.Millisecond
-	// Above overloadQueueDelay, which large Byzantine blocks rarely cause, it also asks for no rebroadcasts.
+	// Above overloadQueueDelay, which large Byzantine blocks rarely cause, it also requests no repairs.
 	overloadQueueDelay = 150 * time.Millisecond
 	// The fork choice adds roundExtensionFactor times the excess queue delay to Δ, up to maxRoundExtension. Signers that
 	// close a round while its best block is in their queues would split their votes, and execute both chains.

@@ -84,8 +84,8 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		return
 	}
 	c.production.nextChoiceAt = now.Add(getChoiceInterval(len(c.chain.descendants)))
-	availability := c.selector.GetAvailability(c.getForkChoiceState(now), slot)
-	best, quota := c.findBestParent(now, epoch, slot, availability)
+	isCitable := c.selector.NewCitationCheck(c.getForkChoiceState(now), slot)
+	best, quota := c.findBestParent(now, epoch, slot, isCitable)
 	if best == nil {
 		return
 	}
@@ -93,9 +93,6 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	queueDelayMs := c.production.queueDelayMs
 	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, maxBacklog)) {
 		limits := c.GetBlockLimits(epoch, slot)
-		if c.GetSchedule().IsLateProducer(c.config.Self) {
-			limits.SizeBytes = min(limits.SizeBytes, c.selector.GetLateBlockLimit())
-		}
 		var isLinkFull bool
 		batches, isLinkFull = c.queue.TakeBatchesUpTo(slot, submission.BlockLimits(limits), c.getTargetBlockBytes(epoch))
 		if isLinkFull || c.GetLinkDelay(now) >= saturatedLinkDelay {
@@ -109,11 +106,10 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	}
 	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
 	parents := c.dag.SelectParentsWithin(quota, best, c.chain.anchor, slot, func(tip *dag.Block) bool {
-		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer) || !availability.IsMergeable(tip)
+		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer) || !isCitable(tip)
 	})
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
 	header.PreferredStride = c.selector.GetPreferredStride(slot)
-	header.LateProducers = c.selector.ListLateProducers(epoch, slot)
 	header.QueueDelayMs = queueDelayMs
 	if delegate := c.production.delegate; delegate != nil && delegate(header, batches) {
 		return
@@ -125,7 +121,8 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 		c.recordFatalError(fmt.Errorf("the block produced for slot %d is not valid: %w", slot, err))
 		return
 	}
-	c.publishBlock(block, availability)
+	c.recordBody(now, block.Header)
+	c.output.ProducedBlocks = append(c.output.ProducedBlocks, block)
 	c.countProducedBlock(c.dag.GetBlock(block.Hash), firstSlot)
 }
 

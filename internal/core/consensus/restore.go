@@ -72,7 +72,9 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 			finalSummary: stored.Head, committed: stored.Head, finalizedAt: now, nextPollAt: now,
 			startSlot: max(network.GetSlotAt(now), stored.Head.Checkpoint.Slot), // The clock may be behind.
 		},
-		production: newProductionState(network, now, stored),
+		acknowledgments: acknowledgmentState{sentCounts: map[protocol.Turn]int{}},
+		missingBlocks:   missingBlockState{bodies: map[protocol.Turn][]protocol.Hash{}},
+		production:      newProductionState(network, now, stored),
 	}
 	c.fetcher = catchup.NewFetcher(catchup.Config{Network: network, Self: config.Self, Peers: config.Peers, Host: fetcherHost{c}})
 	c.selector = forkchoice.NewSelector(forkchoice.Config{Network: network, Self: config.Self, Peers: config.Peers, IsEquivocator: c.fetcher.IsEquivocator})
@@ -108,6 +110,7 @@ func (c *Core) restoreDAG(now time.Time, head protocol.Checkpoint) (*dag.Block, 
 		block, err := c.dag.Restore(header, record)
 		if err == nil {
 			c.recordIfContested(now, header, block)
+			c.selector.RecordHeldBlock(block)
 		}
 		return err
 	})
@@ -119,6 +122,7 @@ func (c *Core) restoreDAG(now time.Time, head protocol.Checkpoint) (*dag.Block, 
 		return nil, fmt.Errorf("%w %s of slot %d", ErrMissingFinalBlock, head.Block, head.Slot)
 	}
 	c.dag.SetFinal(final)
+	c.selector.SetFinal(final)
 	return final, nil
 }
 

@@ -26,7 +26,7 @@ type scriptedCore struct {
 	reference *chaintest.Chain
 	now       time.Time
 	commits   []consensus.Commit
-	produced  []protocol.Publication
+	produced  []*protocol.Block
 	// executed is the checkpoint of the last tentative chain block.
 	executed protocol.Checkpoint
 	state    *ledgertest.State
@@ -91,7 +91,7 @@ func (c *scriptedCore) waitForOwnBlock() *protocol.Block {
 		c.now = c.now.Add(c.network.GetSlotDuration())
 		c.deliverMessages()
 		if len(c.produced) > 0 {
-			return c.produced[0].Block
+			return c.produced[0]
 		}
 	}
 	c.t.Fatal("no block was produced in 20 slots")

@@ -1,13 +1,13 @@
 package consensus
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
+	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -23,8 +23,9 @@ type forkChoiceState struct {
 	nextChoiceAt, nextSelectionAt time.Time
 	chosenAnchor                  protocol.Anchor
 	isOverloaded                  bool
-	// limitsSlot is the last slot in which the relay limits and the quarantined producers were updated.
-	limitsSlot protocol.Slot
+	// The overdue test was last evaluated in checkedSlot, for checkedVersion of the chain.
+	checkedSlot    protocol.Slot
+	checkedVersion uint64
 	// selection is the response to request, and valid for selectionVersion and until its RetryAt.
 	request          finality.VoteRequest
 	selection        finality.VoteSelection
@@ -35,8 +36,16 @@ type forkChoiceState struct {
 
 func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
 	return forkchoice.State{
-		Now: now, DelayBound: max(votingChain{c}.GetBlockDelayBound(now, c.voting.GetDelayBound()), c.selector.GetLossDelay()) + c.forkChoice.roundExtension,
+		Now: now, DelayBound: c.selector.GetDelayBound(now, c.voting.GetDelayBound()) + c.forkChoice.roundExtension,
 		Epoch: c.chain.epoch, DAG: c.dag, Descendants: c.chain.descendants,
+	}
+}
+
+func (c *Core) updateSchedule(now time.Time) {
+	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
+	if cache, slot := &c.forkChoice, c.network.GetSlotAt(now); slot != cache.checkedSlot || c.chain.version != cache.checkedVersion {
+		cache.checkedSlot, cache.checkedVersion = slot, c.chain.version
+		c.selector.UpdateOverdue(c.getForkChoiceState(now), c.chain.final)
 	}
 }
 
@@ -44,15 +53,6 @@ func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
 // executed, so a tentative result is rarely reversed.
 func (c *Core) updateForkChoice(now time.Time) {
 	cache := &c.forkChoice
-	c.updatePacketLoss(now)
-	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
-	state := c.getForkChoiceState(now)
-	c.selector.DiscardReportsIfStalled(state, c.isStalled(now))
-	if slot := c.network.GetSlotAt(now); slot != cache.limitsSlot {
-		cache.limitsSlot, c.output.RelayLimits = slot, c.selector.GetRelayLimits(slot)
-		c.fetcher.SetQuarantinedProducers(slices.Clone(c.GetSchedule().GetLateProducers()))
-	}
-	c.selector.RecordLateBlocks(state)
 	if cache.chainVersion == c.chain.version && now.Before(cache.retryAt) {
 		return
 	}
@@ -61,7 +61,7 @@ func (c *Core) updateForkChoice(now time.Time) {
 		return
 	}
 	var ready *dag.Block
-	ready, cache.retryAt = c.selector.FindReady(c.getContenderState(now), math.MaxUint64)
+	ready, cache.retryAt = c.selector.FindTentative(c.getContenderState(now), c.chain.getBest())
 	if ready != c.chain.getBest() {
 		c.chain.setBest(ready)
 	}
@@ -98,33 +98,34 @@ func (c votingChain) SelectVotes(now time.Time, request finality.VoteRequest) fi
 
 func (c *Core) computeVoteSelection(now time.Time, request finality.VoteRequest) (selection finality.VoteSelection) {
 	chain, state := &c.chain, c.getForkChoiceState(now)
-	extendsAnchor := func(block *dag.Block) bool {
-		return request.Anchor == chain.anchor && block.HasOnChain(chain.anchorBlock)
-	}
 	best := c.selector.FindSupported(state)
-	switch {
-	case best != nil: // The preferences of most signers leave no contest to resolve.
-		selection.RetryAt, request.ContestedInterval = now.Add(state.DelayBound), 0
-	case request.ContestedInterval == 0:
+	if selection.RetryAt = now.Add(state.DelayBound); best == nil {
 		best, selection.RetryAt = c.selector.FindReady(c.getContenderState(now), request.AfterSlot)
-	default:
-		best, selection.PostponesFinalize, selection.RetryAt = c.selector.FindContested(state, request.ContestedInterval, func(block *dag.Block) bool {
-			view := block.Anchor.View
-			return extendsAnchor(block) || (view.Compare(request.Lock) >= 0 && view.Compare(request.Anchor.View) <= 0 && block.HasOnChain(chain.final))
-		})
 	}
-	if best == nil || best == chain.anchorBlock || best.Slot <= request.AfterSlot {
+	if best == chain.anchorBlock || request.Anchor != chain.anchor {
 		return selection
 	}
-	justification := request.Anchor
-	if !extendsAnchor(best) {
-		if request.ContestedInterval == 0 {
-			return selection
-		}
-		justification = best.Anchor
+	selection.Justification = request.Anchor.View
+	if best.Slot > request.AfterSlot {
+		selection.Candidates = c.listCandidates(request.Anchor, best, request.AfterSlot)
+	} else if c.GetSchedule().IsOverdue {
+		selection.Candidates = c.listNextStep(now, request, best)
 	}
-	selection.Justification, selection.Candidates = justification.View, c.listCandidates(justification, best, request.AfterSlot)
 	return selection
+}
+
+// listNextStep returns the next step toward best, if the anchor is a capped block that has taken the slot of best. It takes the
+// slot after the anchor's. Coordinating signers agree on a new block so rarely that a step for each would not shrink a backlog.
+func (c *Core) listNextStep(now time.Time, request finality.VoteRequest, best *dag.Block) []finality.Candidate {
+	if request.AfterSlot != slotvote.GetSlot(request.Anchor.View.Number) || request.AfterSlot >= c.network.GetSlotAt(now) {
+		return nil
+	}
+	candidates := c.listCandidates(request.Anchor, best, request.AfterSlot) // There is at most one.
+	if len(candidates) == 0 || candidates[0].Checkpoint.Block == request.Anchor.Block {
+		return nil
+	}
+	candidates[0].Slot = request.AfterSlot + 1
+	return candidates
 }
 
 // listCandidates returns the chain blocks above anchor and afterSlot, up to best. If a cap excludes best, the

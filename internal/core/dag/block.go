@@ -44,7 +44,6 @@ type Block struct {
 	BodySizeBytes   uint32
 	OperationCount  uint32
 	PreferredStride uint8
-	LateProducers   []protocol.MemberIndex
 
 	// SelectedParent is nil for genesis and at the pruning boundary.
 	SelectedParent *Block

@@ -87,7 +87,6 @@ func (dag *DAG) newBlock(header *protocol.Header) *Block {
 		BodySizeBytes:   header.BodySizeBytes,
 		OperationCount:  header.OperationCount,
 		PreferredStride: header.PreferredStride,
-		LateProducers:   header.LateProducers,
 		priority:        dag.config.GetPriority(header.Slot, header.Producer),
 	}
 }

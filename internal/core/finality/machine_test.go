@@ -123,7 +123,7 @@ func TestVotesOfOneOutputShareAMessage(t *testing.T) {
 	d := newDriver(t, 4)
 	d.offerCandidate(2)
 	output := d.deliverCertificate(newStatement(protocol.VoteNotarize, 1, 1))
-	expectVotes(t, "notarize 0.2, finalize 0.1", output)
+	expectVotes(t, "finalize 0.1, notarize 0.2", output)
 	expectEqual(t, "messages", 1, len(output.SyncedMessages))
 	if err := d.config.Network.Verify(output.SyncedMessages[0].Message); err != nil {
 		t.Fatal(err)

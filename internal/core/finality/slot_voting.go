@@ -23,10 +23,6 @@ type VoteRequest struct {
 	Anchor protocol.Anchor
 	// AfterSlot is below the slot of every candidate.
 	AfterSlot protocol.Slot
-	// ContestedInterval, unless 0, is the distance between voting slots. A candidate then needs to extend
-	// only its own anchor, if that is from Lock to Anchor.
-	ContestedInterval protocol.Slot
-	Lock              protocol.View
 }
 
 // VoteSelection is the response to a VoteRequest.
@@ -34,8 +30,6 @@ type VoteSelection struct {
 	// Candidates are on one chain through the block that Justification notarizes, in ascending order of slot.
 	Candidates    []Candidate
 	Justification protocol.View
-	// PostponesFinalize means that a new lock could make the signer refuse a block that is already on its way.
-	PostponesFinalize bool
 	// RetryAt is when the selection may change without any event.
 	RetryAt time.Time
 }
@@ -144,17 +138,11 @@ func (m *Machine) advanceSlotVoting() {
 		m.followNominator(turnSlot, delayBound)
 		return
 	}
-	m.detectConflict(delayBound)
-	interval := voter.pacer.GetContestedInterval(m.clock.now, delayBound)
-	if interval == 0 {
-		m.castSlotFinalizeVotes(0)
-	}
-	selection := m.config.SlotChain.SelectVotes(m.clock.now, m.buildVoteRequest(interval))
+	m.detectConflict()
+	m.castSlotFinalizeVotes(0)
+	selection := m.config.SlotChain.SelectVotes(m.clock.now, m.buildVoteRequest())
 	m.scheduleSlotVoting(selection.RetryAt)
 	m.castSelectedVotes(selection, delayBound)
-	if interval > 0 && !selection.PostponesFinalize {
-		m.castSlotFinalizeVotes(0)
-	}
 }
 
 func (m *Machine) scheduleSlotVoting(deadline time.Time) {
@@ -163,10 +151,10 @@ func (m *Machine) scheduleSlotVoting(deadline time.Time) {
 	}
 }
 
-func (m *Machine) buildVoteRequest(contestedInterval protocol.Slot) VoteRequest {
+func (m *Machine) buildVoteRequest() VoteRequest {
 	history := m.slotVoter.history
 	anchor, _ := m.findNotarized(m.anchorView)
-	request := VoteRequest{Anchor: anchor.GetAnchor(), ContestedInterval: contestedInterval, Lock: m.qualifyView(history.GetLock())}
+	request := VoteRequest{Anchor: anchor.GetAnchor()}
 	if highest := max(m.anchorView, history.GetLastVote().View.Number); slotvote.GetView(highest) == slotvote.GetView(m.view) {
 		request.AfterSlot = slotvote.GetSlot(highest)
 	} else if last := history.GetLastVote(); last.Checkpoint.Slot > 0 && last.Checkpoint.Slot <= m.config.Network.GetSlotAt(m.clock.now) {
@@ -217,7 +205,7 @@ func (m *Machine) castSlotFinalizeVotes(firstPosition uint64) {
 }
 
 // detectConflict compares each new anchor with the previous one, once its block is held.
-func (m *Machine) detectConflict(delayBound time.Duration) {
+func (m *Machine) detectConflict() {
 	voter, extends := m.slotVoter, m.config.SlotChain.Extends
 	if voter.checkedAnchor.View.Number == m.anchorView {
 		return
@@ -229,13 +217,7 @@ func (m *Machine) detectConflict(delayBound time.Duration) {
 	}
 	voter.checkedAnchor = notarization.GetAnchor()
 	if extends(previous, previous) && !extends(block, previous) && !extends(previous, block) {
-		voter.pacer.RecordConflict(m.clock.now, delayBound)
 		m.statistics.ConflictCount++
-	}
-	// The next voting slot's block must extend every lock.
-	if interval := voter.pacer.GetContestedInterval(m.clock.now, delayBound); interval > 0 && m.anchorView > m.finalView {
-		nextSlot := (m.config.Network.GetSlotAt(m.clock.now)/interval + 1) * interval
-		m.sendMessage(m.epoch.GetSlotProducers(nextSlot), NewCertificateMessage(notarization))
 	}
 }
 

@@ -1,10 +1,7 @@
 package finality
 
 import (
-	"slices"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/slotvote"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -87,25 +84,4 @@ func TestSignerJoinsOnlySkipVotesThatIncludeAnHonestOne(t *testing.T) {
 	d.respondToQuery(RestartReply{})
 	expectVotes(t, "", d.deliverVote(1, skip))
 	expectVotes(t, "skip "+skip.View.String(), d.deliverVote(2, skip))
-}
-
-func TestProducersGetANotarizationOnlyWhileItIsContested(t *testing.T) {
-	d := newSlotDriver(t, GetInitialLog())
-	d.config.Network = protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
-	d.restart(d.config)
-	d.respondToQuery(RestartReply{})
-	genesis := protocol.Anchor{Block: d.config.Network.GenesisHash}
-	d.chain.isBlocked, d.slotVoter.checkedAnchor = false, genesis
-	for branch, step := range []struct {
-		kind     protocol.VoteKind
-		expected bool
-	}{{protocol.VoteNotarize, false}, {protocol.VoteNotarize, true}, {protocol.VoteFinalize, false}} {
-		checkpoint := d.chain.tree.getCandidate(genesis, byte(branch))
-		d.AddCertificate(d.now, d.certify(protocol.Statement{Kind: step.kind, View: protocol.View{Number: uint64(97 + branch)}, Checkpoint: checkpoint}))
-		isSent := slices.ContainsFunc(d.advance(0).Messages, func(envelope protocol.Envelope) bool {
-			_, isCertificate := envelope.Message.(*CertificateMessage)
-			return isCertificate
-		})
-		require.Equal(t, step.expected, isSent, "branch %d", branch)
-	}
 }

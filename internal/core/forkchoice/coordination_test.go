@@ -10,27 +10,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-type signerFilter = func(protocol.MemberIndex) bool
-
-// Members regionCount apart share a region.
-const regionCount = 5
-
 func isAnySigner(protocol.MemberIndex) bool { return true }
 
 func newCoordinatingFixture(t *testing.T) *fixture {
-	f := newFixtureWithProducers(t, minCoordinatedProducerCount)
-	f.state.Now = f.Network.GetSlotTime(1)
-	f.SetFinalityLag(f.state.Now, true)
-	f.UpdateLossDelay(f.state.Now, delayBound)
+	f := newFixture(t)
+	f.state.Now, f.schedule.IsOverdue = f.Network.GetSlotTime(1), true
 	return f
-}
-
-func (f *fixture) addFinalizeVotes(isVoter signerFilter) {
-	for signer := range protocol.MemberIndex(signerCount) {
-		if isVoter(signer) {
-			f.RecordFinalizeVote(f.state.Now, signer)
-		}
-	}
 }
 
 // addPreferences has the signers from firstSigner on prefer block.
@@ -42,64 +27,19 @@ func (f *fixture) addPreferences(firstSigner, count protocol.MemberIndex, block 
 	}
 }
 
-func TestFinalityLagStartsTheCoordinationForALimitedTime(t *testing.T) {
-	f := newCoordinatingFixture(t)
-	f.UpdateLossDelay(f.state.Now.Add(lossHoldDuration-time.Second), delayBound)
-	require.True(t, f.HasPacketLoss())
-	f.UpdateLossDelay(f.state.Now.Add(lossHoldDuration), delayBound)
-	require.False(t, f.HasPacketLoss())
-}
-
-func TestBlockWaitsOnlyForARegionThatTheQuorumNeeds(t *testing.T) {
-	isOutsideFirstRegion := func(signer protocol.MemberIndex) bool { return signer%regionCount != 0 }
-	for name, testCase := range map[string]struct {
-		isVoter, isHolder signerFilter
-		isAvailable       bool
-	}{
-		"signers that list it do not vote": {func(signer protocol.MemberIndex) bool { return signer < 14 }, isOutsideFirstRegion, false},
-		"a quorum votes without it":        {isAnySigner, isOutsideFirstRegion, true},
-		"it does not vote":                 {isOutsideFirstRegion, isOutsideFirstRegion, true},
-		"a signer of each region lacks it": {func(signer protocol.MemberIndex) bool { return signer < 15 }, func(signer protocol.MemberIndex) bool { return signer >= regionCount }, true},
-		"only one signer holds it":         {isAnySigner, func(signer protocol.MemberIndex) bool { return signer == 0 }, false},
-	} {
-		const citingSlot = 2
-		f := newCoordinatingFixture(t)
-		block := f.addBlock(1, 0, 0, f.genesis)
-		f.addFinalizeVotes(testCase.isVoter)
-		f.addInventories(testCase.isHolder, block)
-		require.Equal(t, testCase.isAvailable, f.FindPreferred(f.state) == block, name)
-		require.Equal(t, testCase.isAvailable, f.GetAvailability(f.state, citingSlot).GetCostBytes(block) <= MaxRareBytes, name)
-
-		f.state.Now = f.state.Now.Add(availabilityTimeout + time.Millisecond)
-		f.addInventories(testCase.isHolder, block)
-		require.Same(t, block, f.FindPreferred(f.state), "%s: after the timeout", name)
-	}
-}
-
-func TestVotersDelayABlockThatAQuorumListsOnlyBriefly(t *testing.T) {
-	f := newCoordinatingFixture(t)
-	block := f.addBlock(1, 0, 0, f.genesis)
-	f.addFinalizeVotes(func(signer protocol.MemberIndex) bool { return signer < 14 })
-	for age, expected := range map[time.Duration]bool{listedTimeout: false, listedTimeout + time.Millisecond: true} {
-		f.state.Now = f.GetStartTime(block.Slot).Add(age)
-		f.addInventories(func(signer protocol.MemberIndex) bool { return signer%regionCount != 0 }, block)
-		require.Equal(t, expected, f.newAvailabilityCheck(f.state)(block), age)
-	}
-}
-
 func TestPreferenceAwaitsTheBestBlockOfARoundAndIsThenHeld(t *testing.T) {
 	f := newCoordinatingFixture(t)
 	second := f.addBlock(1, 1, 0, f.genesis)
 	require.Same(t, f.genesis, f.FindPreferred(f.state), "the first rank is missing")
 	first := f.addBlock(1, 0, 0, f.genesis)
 	f.addInventories(isAnySigner, second)
-	require.Same(t, f.genesis, f.FindPreferred(f.state), "the first rank is not available")
-	f.state.Now = f.state.Now.Add(rankTimeout + time.Millisecond)
+	require.Same(t, f.genesis, f.FindPreferred(f.state), "the first rank is not acknowledged")
+	f.state.Now = f.state.Now.Add(f.state.scaleDelayBound(rankTimeoutPercent) + time.Millisecond)
 	f.addInventories(isAnySigner, second)
-	require.Same(t, second, f.FindPreferred(f.state), "after rankTimeout")
+	require.Same(t, second, f.FindPreferred(f.state), "after the rank timeout")
 	f.addInventories(isAnySigner, first, second)
 	require.Same(t, second, f.FindPreferred(f.state), "the preference is held")
-	f.state.Now = f.state.Now.Add(preferenceHoldDuration)
+	f.state.Now = f.state.Now.Add(f.state.scaleDelayBound(preferenceHoldPercent))
 	require.Same(t, first, f.FindPreferred(f.state), "no majority has followed")
 }
 
@@ -118,10 +58,10 @@ func TestSignersSupportTheHighestBlockThatMostPreferencesExtend(t *testing.T) {
 	f.addPreferences(half-1, 1, right.Hash)
 	require.Same(t, right, f.FindSupported(f.state))
 	require.Same(t, right, f.FindParent(f.state, func(*dag.Block) bool { return true }), "the supported block precedes one of a higher rank")
-	f.state.Now = f.state.Now.Add(preferenceLifetime + time.Millisecond)
+	f.state.Now = f.state.Now.Add(f.state.scaleDelayBound(inventoryLifetimePercent) + time.Millisecond)
 	require.Nil(t, f.FindSupported(f.state), "the preferences have lapsed")
 
-	f.state.Now = f.state.Now.Add(availabilityTimeout)
+	f.state.Now = f.state.Now.Add(f.state.scaleDelayBound(agreementTimeoutPercent))
 	f.addPreferences(0, signerCount, f.genesis.Hash)
 	require.Nil(t, f.FindSupported(f.state), "the preferences have agreed on no new block")
 }
@@ -146,11 +86,39 @@ func TestFullInventoryWithAPreferenceKeepsItsEncoding(t *testing.T) {
 	require.Equal(t, preferred, actual)
 }
 
-func TestReportsOfOneRegionMakeNoProducerLateWhereNodesCanCoordinate(t *testing.T) {
-	f := newFixtureWithProducers(t, minCoordinatedProducerCount)
-	for reporter := protocol.MemberIndex(0); reporter < signerCount; reporter += regionCount {
-		f.AddBlock(f.Network.GetSlotTime(1), &dag.Block{Slot: 1, Producer: reporter, LateProducers: []protocol.MemberIndex{1, 1}})
+func TestAlternatingChainsConvergeWhileFinalityIsOverdue(t *testing.T) {
+	f := newCoordinatingFixture(t)
+	tips := [2]*dag.Block{f.genesis, f.genesis}
+	for slot := protocol.Slot(2); slot < 20; slot++ {
+		tips[slot%2] = f.addBlock(slot, 0, 0, tips[slot%2])
+		require.Same(t, tips[0], f.FindParent(f.state, func(*dag.Block) bool { return true }), "slot %d", slot)
 	}
-	f.UpdateSchedule(f.Network.GetSlotTime(2), f.state.Epoch, f.genesis)
-	require.Empty(t, f.GetSchedule().GetLateProducers())
+}
+
+func TestTentativeChainFollowsTheSignersWhileFinalityIsOverdue(t *testing.T) {
+	f := newCoordinatingFixture(t)
+	findTip := func(currentTip *dag.Block) *dag.Block {
+		tip, _ := f.FindTentative(f.state, currentTip)
+		return tip
+	}
+	first, second := f.addBlock(1, 0, 0, f.genesis), f.addBlock(1, 1, 0, f.genesis)
+	require.Same(t, f.genesis, findTip(f.genesis), "no preference is known")
+	require.Same(t, first, findTip(first), "nothing contradicts an executed block")
+	f.addPreferences(0, signerCount/2+1, second.Hash)
+	require.Same(t, second, findTip(first), "most signers prefer the second rank")
+	f.state.Now = f.state.Now.Add(f.state.scaleDelayBound(agreementTimeoutPercent) + time.Millisecond)
+	require.Same(t, first, findTip(second), "the anchor has not advanced, as in a partition")
+}
+
+func TestChainThatMergesNothingIsNotPreferredForLong(t *testing.T) {
+	const lastSlot = 20
+	f := newCoordinatingFixture(t)
+	unmerging, omitted := f.genesis, []*dag.Block{}
+	for slot := protocol.Slot(1); slot <= lastSlot; slot++ {
+		unmerging, omitted = f.addBlock(slot, 0, 0, unmerging), append(omitted, f.addBlock(slot, 1, 0, f.genesis))
+	}
+	f.addInventories(isAnySigner, append(omitted, unmerging)...)
+	require.Less(t, f.FindPreferred(f.state).Slot, protocol.Slot(12))
+	f.addInventories(isAnySigner, unmerging)
+	require.Same(t, unmerging, f.FindPreferred(f.state), "the omitted blocks are not acknowledged")
 }

@@ -13,8 +13,6 @@ const idleLagFactor = 5
 // activity is the latest run of slots in which every producer makes its block.
 type activity struct {
 	firstSlot, lastSlot protocol.Slot
-	// arrivalSlot is when the block that started the run arrived. Its producer may have withheld it.
-	arrivalSlot protocol.Slot
 	// unfinalizedSlot is that of the latest block with operations, until a later round is final, and then 0.
 	unfinalizedSlot protocol.Slot
 }
@@ -22,9 +20,6 @@ type activity struct {
 func (s *Selector) recordActivity(now time.Time, block *dag.Block) {
 	if block.OperationCount == 0 {
 		return
-	}
-	if currentSlot := s.Network.GetSlotAt(now); s.IsIdle(currentSlot) {
-		s.activity.arrivalSlot = currentSlot
 	}
 	if block.Slot > s.activity.lastSlot && s.activity.unfinalizedSlot == 0 {
 		s.activity.firstSlot = block.Slot

@@ -1,7 +1,6 @@
 package forkchoice
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -16,13 +15,15 @@ const TypeInventory = protocol.FirstFinalityMessageType + 14
 // maxInventoryBlockCount bounds an inventory, which lists the newest blocks.
 const maxInventoryBlockCount = 128
 
+// An inventory is current for inventoryLifetimePercent of Δ, which covers several intervals between those of a coordinating signer.
+const inventoryLifetimePercent = 400
+
 // Inventory lists the block of its sender's anchor, and the accepted blocks outside that block's past. A
-// listed block implies its past. A coordinating signer ends the list with two copies of its preferred block, which
-// release 0.2.0 reads as any other entries.
+// listed block implies its past. A coordinating signer ends the list with two copies of its preferred block.
 type Inventory struct {
 	protocol.Unsigned
 	Blocks []protocol.Hash
-	// IsDegraded means that the sender has recently lacked a block.
+	// IsDegraded is part of the released encoding. Release 0.3.0 sets it, and this build ignores it.
 	IsDegraded bool
 }
 
@@ -58,9 +59,9 @@ func DecodeInventory(payload []byte) (protocol.Message, error) {
 // BuildInventory returns this node's inventory.
 func (s *Selector) BuildInventory(state State) *Inventory {
 	anchorBlock := state.Descendants[0]
-	inventory := &Inventory{Blocks: []protocol.Hash{anchorBlock.Hash}, IsDegraded: state.Now.Before(s.degradedUntil)}
+	inventory := &Inventory{Blocks: []protocol.Hash{anchorBlock.Hash}}
 	for _, block := range slices.Backward(s.recentBlocks) {
-		if block != anchorBlock && !anchorBlock.HasInPast(block) {
+		if !includesBlock(anchorBlock, block) {
 			inventory.Blocks = append(inventory.Blocks, block.Hash)
 		}
 	}
@@ -77,18 +78,21 @@ func (s *Selector) AddInventory(now time.Time, member protocol.MemberIndex, inve
 	s.inventories[member] = receivedInventory{inventory, now}
 }
 
-// resolveInventories returns the held blocks of each inventory that arrived after since, in ascending order of member.
+// report has the held blocks that one signer's inventory lists, except those in the past of an earlier entry.
+type report []*dag.Block
+
+// resolveInventories returns a report for each signer's inventory that arrived after since.
 func (s *Selector) resolveInventories(state State, since time.Time) (reports []report) {
-	for _, member := range slices.Sorted(maps.Keys(s.inventories)) {
-		inventory := s.inventories[member]
+	for _, signer := range state.Epoch.Signers {
+		inventory := s.inventories[signer]
 		// Without the block of its anchor, an inventory says nothing about that block's past.
 		if !inventory.time.After(since) || len(inventory.Blocks) == 0 || state.DAG.GetBlock(inventory.Blocks[0]) == nil {
 			continue
 		}
-		resolved := report{member: member, isDegraded: inventory.IsDegraded}
+		var resolved report
 		for _, hash := range inventory.Blocks {
 			if block := state.DAG.GetBlock(hash); block != nil && !resolved.includesBlock(block) {
-				resolved.blocks = append(resolved.blocks, block)
+				resolved = append(resolved, block)
 			}
 		}
 		reports = append(reports, resolved)
@@ -97,12 +101,24 @@ func (s *Selector) resolveInventories(state State, since time.Time) (reports []r
 }
 
 func (r report) includesBlock(block *dag.Block) bool {
-	return slices.ContainsFunc(r.blocks, func(listed *dag.Block) bool { return listed == block || listed.HasInPast(block) })
+	return slices.ContainsFunc(r, func(listed *dag.Block) bool { return includesBlock(listed, block) })
+}
+
+// includesBlock reports whether block is tip or in its past.
+func includesBlock(tip, block *dag.Block) bool { return tip == block || tip.HasInPast(block) }
+
+func countHolders(reports []report, block *dag.Block) (count int) {
+	for _, report := range reports {
+		if report.includesBlock(block) {
+			count++
+		}
+	}
+	return count
 }
 
 // ConfirmBlocks marks the blocks above the anchor that the inventories of a quorum of signers include.
 func (s *Selector) ConfirmBlocks(state State) {
-	reports := slices.DeleteFunc(s.resolveInventories(state, time.Time{}), func(r report) bool { return !state.Epoch.IsSigner(r.member) })
+	reports := s.resolveInventories(state, time.Time{})
 	for _, descendant := range state.Descendants[1:] {
 		for _, block := range append([]*dag.Block{descendant}, descendant.GetMergeset()...) {
 			if s.isConfirmed(state.Descendants[0], block) {
@@ -116,7 +132,7 @@ func (s *Selector) ConfirmBlocks(state State) {
 }
 
 func (s *Selector) isConfirmed(anchorBlock, block *dag.Block) bool {
-	return block == anchorBlock || anchorBlock.HasInPast(block) || s.confirmed[block]
+	return includesBlock(anchorBlock, block) || s.confirmed[block]
 }
 
 // computeConfirmedScores returns a function for a block's blue score less the unconfirmed blue blocks in its

@@ -3,8 +3,6 @@ package forkchoice
 import (
 	"slices"
 	"time"
-
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // maxDelaySampleAge exceeds one rotation of 50 producers.
@@ -24,16 +22,4 @@ func (s *Selector) GetCommonDelay(now time.Time, producerCount int) time.Duratio
 	}
 	slices.Sort(delays)
 	return delays[len(delays)-1-producerCount/2]
-}
-
-// isInSlowStart reports whether a block is so much larger than its producer's previous ones that no send window covers it.
-func isInSlowStart(header *protocol.Header, previous blockSample) bool {
-	const initialWindowBytes = 14 << 10
-	return header.BodySizeBytes > initialWindowBytes+2*slices.Max(previous.sizesBytes[:])
-}
-
-// isUploadSlow reports whether the upload of a block on a link like this node's takes as long as a retransmission on a fast network.
-func (s *Selector) isUploadSlow() bool {
-	const minSlowTime = 100 * time.Millisecond
-	return protocol.GetUplink(s.Peers).GetBroadcastTime(int(s.medianSizeBytes)) > minSlowTime
 }

@@ -34,11 +34,6 @@ func (s *Selector) getDeadline(state State, round protocol.Round) time.Time {
 	return deadline
 }
 
-// isCandidate excludes a block that the next round's producers will not extend.
-func (s *Selector) isCandidate(state State, block *dag.Block) bool {
-	return block == state.Descendants[0] || (!isOversized(block, s.medianSizeBytes) && !s.schedule.IsLateProducer(block.Producer))
-}
-
 // mayBeOutranked reports whether a better block of the same round is missing, and may have reached other signers. The
 // next round shows whether it has: a block that extends it cannot be accepted without it.
 func (s *Selector) mayBeOutranked(state State, block *dag.Block) bool {
@@ -49,10 +44,7 @@ func (s *Selector) mayBeOutranked(state State, block *dag.Block) bool {
 // isDecided reports whether no missing block of round could replace best.
 func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block) bool {
 	return s.isUnused(round) || !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
-		if best == nil {
-			return !s.schedule.IsLateProducer(producer)
-		}
-		return s.outranks(slot, producer, best)
+		return best == nil || s.outranks(slot, producer, best)
 	})
 }
 
@@ -66,7 +58,7 @@ func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.B
 		return state.Descendants[0], state.Now.Add(maxOpenAge)
 	}
 	getScore := s.computeConfirmedScores(state)
-	isUsable := func(block *dag.Block) bool { return s.isCandidate(state, block) && !s.mayBeOutranked(state, block) }
+	isUsable := func(block *dag.Block) bool { return !s.mayBeOutranked(state, block) }
 	anchorSlot, currentSlot := state.Descendants[0].Slot, s.Network.GetSlotAt(state.Now)
 	recentSlot := s.Network.GetSlotAt(state.Now.Add(-maxBypassedAgeFactor * state.DelayBound))
 	closedSlot := s.getFirstComparedSlot(state) // The blocks of the anchor's own round do not extend it.
@@ -90,52 +82,13 @@ func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.B
 	return ready, retryAt
 }
 
-// FindContested returns the best usable block of the latest round that contains a multiple of interval, or nil
-// while that round is open. The block need not extend the anchor. isImminent reports that this round is open
-// or that the next one is about to start. Either result may change at retryAt.
-func (s *Selector) FindContested(state State, interval protocol.Slot, isUsable func(*dag.Block) bool) (best *dag.Block, isImminent bool, retryAt time.Time) {
-	slot := s.Network.GetSlotAt(state.Now) / interval * interval
-	if slot >= interval && state.Now.Before(s.GetStartTime(slot)) {
-		slot -= interval
-	}
-	round := s.schedule.GetRound(slot)
-	var blocks []*dag.Block
-	for slot := round.FirstSlot; slot <= round.LastSlot; slot++ {
-		if held := s.slots[slot]; held != nil {
-			blocks = append(blocks, held.blocks...)
-		}
-	}
-	best = s.findBest(state, blocks, s.computeConfirmedScores(state), func(block *dag.Block) bool { return s.isCandidate(state, block) && isUsable(block) })
-	if deadline := s.getDeadline(state, round); state.Now.Before(deadline) && !s.isDecided(state, round, best) {
-		return nil, true, deadline
-	}
-	nextStartTime := s.GetStartTime(slot + interval)
-	if freezeTime := nextStartTime.Add(-state.DelayBound / 2); state.Now.Before(freezeTime) {
-		return best, false, freezeTime
-	}
-	return best, true, nextStartTime
-}
-
 // GetProductionTime returns when the own block of slot is due. The wait for the previous round keeps the
-// round's blocks on one chain, with equal blue scores.
+// round's blocks on one chain, with equal blue scores. While finality is overdue, a block that arrives so late is not citable.
 func (s *Selector) GetProductionTime(state State, slot protocol.Slot) time.Time {
-	if s.isDecided(state, s.getPreviousRound(slot), nil) {
+	if s.schedule.IsOverdue || s.isDecided(state, s.getPreviousRound(slot), nil) {
 		return s.GetStartTime(slot)
 	}
 	return s.GetStartTime(slot).Add(min(maxProductionWait, s.Network.GetSlotDuration()/3))
-}
-
-// hasHighestRank reports whether the own block of slot outranks the others of its round.
-func (s *Selector) hasHighestRank(state State, slot protocol.Slot) bool {
-	round, own := s.schedule.GetRound(slot), &dag.Block{Slot: slot, Producer: s.Self}
-	for slot := round.FirstSlot; slot <= round.LastSlot; slot++ {
-		for _, producer := range state.Epoch.GetSlotProducers(slot) {
-			if s.isLive(producer) && s.outranks(slot, producer, own) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 func (s *Selector) getPreviousRound(slot protocol.Slot) protocol.Round {

@@ -22,8 +22,6 @@ const (
 	transitPercent = 150
 	// maxComparedRoundCount shortens maxOpenAge for short slots, because the cost of a choice grows with its square.
 	maxComparedRoundCount = 40
-	// Under packet loss, it may be in transit for lossTransitPercent of the delay with one retransmission.
-	lossTransitPercent = 210
 )
 
 // Config holds the dependencies of a Selector.
@@ -37,26 +35,19 @@ type Config struct {
 // Selector is one node's fork choice. It is not safe for concurrent use.
 type Selector struct {
 	Config
-	schedule   protocol.Schedule
-	lateness   latenessState
-	deliveries deliveryState
-	regional   regionalState
-	loss       lossState
+	schedule protocol.Schedule
 	// slots has the accepted blocks above the final block.
 	slots       map[protocol.Slot]*slotBlocks
 	inventories map[protocol.MemberIndex]receivedInventory
-	// recentBlocks are the latest accepted blocks, in the order of their arrival.
-	recentBlocks  []*dag.Block
-	degradedUntil time.Time
-	// medianSizeBytes is that of the producers' peak sizes, because many of their latest blocks are empty.
-	medianSizeBytes uint32
-	activity        activity
+	// recentBlocks are the latest accepted blocks that are not final, in the order of their arrival.
+	recentBlocks []*dag.Block
+	// ownBlock is the latest block of this node, or nil.
+	ownBlock *dag.Block
+	activity activity
 	// confirmed has the unfinalized blocks that a quorum of inventories has listed.
-	confirmed map[*dag.Block]bool
-	strides   strideState
-	// finalizeVoteTimes has the arrival of each signer's latest finalize vote.
-	finalizeVoteTimes map[protocol.MemberIndex]time.Time
-	preference        preference
+	confirmed  map[*dag.Block]bool
+	strides    strideState
+	preference preference
 }
 
 type slotBlocks struct {
@@ -75,27 +66,35 @@ type State struct {
 	Descendants []*dag.Block
 }
 
+// scaleDelayBound returns percent of Δ.
+func (s *State) scaleDelayBound(percent time.Duration) time.Duration {
+	return s.DelayBound * percent / 100
+}
+
 // NewSelector returns a selector without blocks.
 func NewSelector(config Config) *Selector {
 	return &Selector{
 		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
 		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
-		lateness:   latenessState{reports: map[protocol.MemberIndex]latenessReport{}, unawaitedSlots: map[protocol.MemberIndex]protocol.Slot{}},
-		deliveries: newDeliveryState(), regional: regionalState{reportSlots: map[withholdingReport]protocol.Slot{}},
-		finalizeVoteTimes: map[protocol.MemberIndex]time.Time{},
 	}
 }
 
 // AddBlock records a block that has entered the DAG.
 func (s *Selector) AddBlock(now time.Time, block *dag.Block) {
 	s.recordActivity(now, block)
-	s.recordIfUnawaited(now, block)
-	s.recordWithholdingReports(block)
 	if s.slots[block.Slot] == nil {
 		s.slots[block.Slot] = &slotBlocks{firstArrivalTime: now}
 	}
 	s.slots[block.Slot].blocks = append(s.slots[block.Slot].blocks, block)
+	s.RecordHeldBlock(block)
+}
+
+// RecordHeldBlock is the part of AddBlock that also applies to a block from before a restart.
+func (s *Selector) RecordHeldBlock(block *dag.Block) {
 	s.recentBlocks = append(s.recentBlocks[max(0, len(s.recentBlocks)+2-maxInventoryBlockCount):], block)
+	if block.Producer == s.Self {
+		s.ownBlock = block
+	}
 }
 
 // SetFinal forgets the rounds before that of final.
@@ -103,8 +102,7 @@ func (s *Selector) SetFinal(final *dag.Block) {
 	if final.Slot > s.activity.unfinalizedSlot {
 		s.activity.unfinalizedSlot = 0
 	}
-	// A forgotten block must not count as missing.
-	s.lateness.checkedSlot = max(s.lateness.checkedSlot, final.Slot-min(final.Slot, protocol.MaxStride))
+	s.recentBlocks = slices.DeleteFunc(s.recentBlocks, func(block *dag.Block) bool { return includesBlock(final, block) })
 	maps.DeleteFunc(s.slots, func(slot protocol.Slot, _ *slotBlocks) bool { return slot+protocol.MaxStride <= final.Slot })
 	maps.DeleteFunc(s.confirmed, func(block *dag.Block, _ bool) bool { return block.Slot <= final.Slot })
 }
@@ -142,14 +140,32 @@ func (s *Selector) getFirstComparedSlot(state State) protocol.Slot {
 // findBestUpTo returns the best usable descendant up to slot, given previous, the best one of the earlier rounds, or nil.
 func (s *Selector) findBestUpTo(state State, slot protocol.Slot, previous *dag.Block, getScore func(*dag.Block) uint64, isUsable func(*dag.Block) bool) *dag.Block {
 	return s.findBest(state, state.Descendants, getScore, func(block *dag.Block) bool {
-		return block.Slot <= slot && (previous == nil || s.mayReplace(block, previous)) && isUsable(block)
+		return block.Slot <= slot && (previous == nil || s.mayReplace(state, block, previous)) && isUsable(block)
 	})
+}
+
+// mayReplace reports whether block competes with best, the best block of the earlier rounds. While finality is overdue,
+// producers skip the previous round, so the even and the odd rounds could each keep to a chain of their own. Only the rounds
+// that contain a multiple of an interval may then change the chain. Nodes with different intervals share such rounds.
+func (s *Selector) mayReplace(state State, block, best *dag.Block) bool {
+	transitTime := s.strides.medianDelay * transitPercent / 100
+	if s.schedule.IsOverdue {
+		interval, citationDelay := protocol.Slot(1), state.scaleDelayBound(citationDelayPercent)
+		for time.Duration(interval)*s.Network.GetSlotDuration() < citationDelay {
+			interval *= 2
+		}
+		if round := s.schedule.GetRound(block.Slot); round.FirstSlot > max(best.Slot, round.LastSlot-round.LastSlot%interval) {
+			return block.HasOnChain(best)
+		}
+		transitTime = max(transitTime, citationDelay)
+	}
+	return !s.bypassesInTransit(block, best, transitTime)
 }
 
 // bypassesInTransit reports whether block bypasses the chain of best, but only blocks that may have been in transit to its
 // producer. The next producers hold those, and so do the signers: switching to block would waste their votes.
-func (s *Selector) bypassesInTransit(block, best *dag.Block) bool {
-	deliveredTime := s.GetStartTime(block.Slot).Add(-max(s.strides.medianDelay*transitPercent, s.loss.delay*lossTransitPercent) / 100)
+func (s *Selector) bypassesInTransit(block, best *dag.Block, transitTime time.Duration) bool {
+	deliveredTime := s.GetStartTime(block.Slot).Add(-transitTime)
 	firstTransitSlot := s.schedule.GetRound(s.Network.GetSlotAt(deliveredTime) + 1).FirstSlot
 	delivered := best
 	for delivered.Slot >= firstTransitSlot && delivered.SelectedParent != nil {
@@ -158,7 +174,7 @@ func (s *Selector) bypassesInTransit(block, best *dag.Block) bool {
 	return block.HasOnChain(delivered) && !block.HasOnChain(best)
 }
 
-// findBest returns the usable block with the highest score, or nil. Ties go to a timely producer, the later round,
+// findBest returns the usable block with the highest score, or nil. Ties go to the later round,
 // and then the higher rank. It passes over the blocks of known equivocators, unless one is the anchor's.
 func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag.Block) uint64, isUsable func(*dag.Block) bool) (best *dag.Block) {
 	var eligible []*dag.Block
@@ -170,7 +186,7 @@ func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag
 		}
 	}
 	tiedSlotCount := tiedRoundCount * s.schedule.GetRound(s.Network.GetSlotAt(state.Now)).GetStride()
-	if s.IsCoordinating() {
+	if s.schedule.IsOverdue {
 		tiedSlotCount = coordinatedTiedSlotCount
 	}
 	tolerance := uint64(tiedSlotCount * state.Epoch.Parameters.ProducersPerSlot)
@@ -185,9 +201,7 @@ func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag
 // outranks reports whether the block of producer in slot wins a tie with other. Within a round, the rank is
 // GHOSTDAG's own tie-break: the earlier slot, then the higher priority.
 func (s *Selector) outranks(slot protocol.Slot, producer protocol.MemberIndex, other *dag.Block) bool {
-	switch isLate := s.schedule.IsLateProducer(producer); {
-	case isLate != s.schedule.IsLateProducer(other.Producer):
-		return !isLate
+	switch {
 	case slot == other.Slot:
 		return s.Network.GetBlockPriority(slot, producer) > s.Network.GetBlockPriority(slot, other.Producer)
 	case s.schedule.GetRound(slot) == s.schedule.GetRound(other.Slot):

@@ -31,18 +31,16 @@ func (f *fixture) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, 
 	return time.Millisecond, !f.isDown[member]
 }
 
-func newFixture(t *testing.T) *fixture { return newFixtureWithProducers(t, signerCount) }
-
-func newFixtureWithProducers(t *testing.T, producerCount int) *fixture {
+func newFixture(t *testing.T) *fixture {
 	// The scenarios need the producer schedule of this genesis. The selector does not depend on the version.
-	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(producerCount+1, producerCount, signerCount).Genesis)
+	network := protocol.NewNetwork(protocoltest.NewVersion2Fixture(signerCount+1, signerCount, signerCount).Genesis)
 	graph := dag.New(dag.Config{
 		GenesisHash: network.GenesisHash, MergeDepthSlots: 1000, GetPriority: network.GetBlockPriority,
 		GetParameters: func(uint32) *protocol.Parameters { return &network.Configuration.Parameters },
 	})
 	f := &fixture{t: t, genesis: graph.GetBlock(network.GenesisHash), isDown: map[protocol.MemberIndex]bool{}}
 	f.state = State{DelayBound: delayBound, Epoch: network.GetCurrentEpoch(), DAG: graph, Descendants: []*dag.Block{f.genesis}}
-	f.Selector = NewSelector(Config{Network: network, Self: protocol.MemberIndex(producerCount), Peers: f, IsEquivocator: func(time.Time, protocol.MemberIndex) bool { return false }})
+	f.Selector = NewSelector(Config{Network: network, Self: signerCount, Peers: f, IsEquivocator: func(time.Time, protocol.MemberIndex) bool { return false }})
 	return f
 }
 
@@ -140,34 +138,6 @@ func TestHeavierChainWinsOnceAQuorumHoldsIt(t *testing.T) {
 	f.addInventories(func(signer protocol.MemberIndex) bool { return signer < quorum }, heavy)
 	f.ConfirmBlocks(f.state)
 	f.expectReady("a quorum holds it", heavy)
-}
-
-func TestCitationCostAndRebroadcastFollowInventories(t *testing.T) {
-	const regularBytes, oversizedBytes, regionCount = 300 << 10, 4 << 20, 5
-	lacksOneRegion := func(signer protocol.MemberIndex) bool { return signer%regionCount != 0 }
-	for name, testCase := range map[string]struct {
-		sizeBytes           uint32
-		citingSlot          protocol.Slot
-		isHeld              func(protocol.MemberIndex) bool
-		expectedCostBytes   uint64
-		expectedRegionCount int
-	}{
-		"fresh":                        {regularBytes, 2, func(protocol.MemberIndex) bool { return false }, 0, 0},
-		"rare":                         {regularBytes, 5, func(protocol.MemberIndex) bool { return false }, regularBytes, regionCount},
-		"lacked by one region":         {regularBytes, 5, lacksOneRegion, 0, 1},
-		"oversized and held by all":    {oversizedBytes, 5, func(protocol.MemberIndex) bool { return true }, 0, 0},
-		"oversized and lacked":         {oversizedBytes, 5, lacksOneRegion, MaxRareBytes + 1, 1},
-		"oversized and lacked forever": {oversizedBytes, 20, lacksOneRegion, MaxRareBytes, 1},
-	} {
-		f := newFixture(t)
-		block := f.addBlock(1, 0, testCase.sizeBytes, f.genesis)
-		f.addInventories(testCase.isHeld, block)
-		availability := f.GetAvailability(f.state, testCase.citingSlot)
-		costBytes, regions := availability.GetCostBytes(block), availability.ListRebroadcastRegions(block)
-		if costBytes != testCase.expectedCostBytes || len(regions) != testCase.expectedRegionCount {
-			t.Errorf("%s: cost is %d and regions are %q, expected %d and %d regions", name, costBytes, regions, testCase.expectedCostBytes, testCase.expectedRegionCount)
-		}
-	}
 }
 
 func FuzzDecodeInventory(f *testing.F) {

@@ -18,16 +18,12 @@ const (
 	// shorter ones if they take less than lowerMarginPercent more than those. Producers wait for late blocks.
 	raiseMarginPercent = 40
 	lowerMarginPercent = 20
-	// With a median block above maxRedundantMedianBytes, a late block suggests a lack of bandwidth, not of shards.
-	maxRedundantMedianBytes = 1 << 20
 	// spreadPerByte is how much later than at the median node a block arrives at the last one. Blocks that arrive
 	// sooner than it predicts prove faster links, so the spread is at most half of the measured delay.
 	spreadPerByte = 60 * time.Nanosecond
 	// The latest blocks of sizeSampleCount producers give the median size, and the latest delaySampleCount of those the median delay.
 	sizeSampleCount  = 35
 	delaySampleCount = 21
-	// A producer's peak delay and size are the highest among its latest peakBlockCount blocks.
-	peakBlockCount = 3
 )
 
 type strideState struct {
@@ -39,36 +35,25 @@ type strideState struct {
 	final *dag.Block
 }
 
-// blockSample describes a producer's latest blocks, the newest first. slot is that of the newest.
+// blockSample describes a producer's latest block.
 type blockSample struct {
-	slot  protocol.Slot
-	delay time.Duration
-	// linkDelays has 0 for a block that may have waited in this node's own queues.
-	linkDelays [peakBlockCount]time.Duration
-	sizesBytes [peakBlockCount]uint32
+	slot      protocol.Slot
+	delay     time.Duration
+	sizeBytes uint32
 }
 
 // GetSchedule returns the schedule for reading. UpdateSchedule changes it.
 func (s *Selector) GetSchedule() *protocol.Schedule { return &s.schedule }
 
-// UpdateSchedule computes the late producers and the strides around now from the final chain, so nodes agree on them.
-// Only DiscardReportsIfStalled, and a region's reports in transit, make their late producers differ.
+// UpdateSchedule computes the strides around now from the final chain, so nodes agree on them.
 func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
 	const pastPeriodCount = 2
-	if s.schedule.BodyDelay = 0; s.HasPacketLoss() {
-		s.schedule.BodyDelay = max(s.loss.delay, s.strides.medianDelay)
-	}
 	slot := s.Network.GetSlotAt(now)
 	firstPeriod := max(uint64(slot/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount
 	if firstPeriod == s.schedule.FirstPeriod && s.strides.final == final {
-		if slot != s.regional.updatedSlot && len(s.regional.reportSlots) > 0 {
-			s.updateLateProducers(epoch, slot)
-		}
 		return
 	}
 	s.schedule.FirstPeriod, s.strides.final = firstPeriod, final
-	s.lateness.reporterCounts = countReporters(epoch, s.listReportingBlocks(epoch, final))
-	s.updateLateProducers(epoch, slot)
 	for index := range s.schedule.Strides {
 		cutoffSlot := protocol.Slot(max(firstPeriod+uint64(index), leadPeriodCount)-leadPeriodCount) * protocol.StridePeriodSlots
 		block := final
@@ -103,50 +88,30 @@ func computeStride(blocks []*dag.Block) uint8 {
 }
 
 // RecordArrival records that the body of another producer's block has arrived, whether or not its parents have.
-func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, delayBound time.Duration) {
-	delay := now.Sub(s.GetStartTime(header.Slot))
-	if delay > deadlineFactor*delayBound && s.medianSizeBytes < maxRedundantMedianBytes {
-		s.RecordMissingBlock(now)
-	}
-	s.recordDelivery(now, header, delay, delayBound)
-	if previous := s.strides.samples[header.Producer]; header.Slot > previous.slot && header.Slot <= s.Network.GetSlotAt(now) {
-		linkDelay := s.loss.getLinkDelay(now, delay)
-		if s.loss.isFastNetwork && isInSlowStart(header, previous) {
-			linkDelay = 0
-		}
-		sample := blockSample{header.Slot, delay, [peakBlockCount]time.Duration{linkDelay}, [peakBlockCount]uint32{header.BodySizeBytes}}
-		copy(sample.linkDelays[1:], previous.linkDelays[:])
-		copy(sample.sizesBytes[1:], previous.sizesBytes[:])
-		s.strides.samples[header.Producer] = sample
-		s.updateMedians()
+func (s *Selector) RecordArrival(now time.Time, header *protocol.Header) {
+	if header.Slot > s.strides.samples[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
+		s.strides.samples[header.Producer] = blockSample{header.Slot, now.Sub(s.GetStartTime(header.Slot)), header.BodySizeBytes}
+		s.updateMedianDelay()
 	}
 }
 
-// updateMedians leaves out the late producers, whose blocks are empty or oversized.
-func (s *Selector) updateMedians() {
-	timelySamples := maps.Clone(s.strides.samples)
-	maps.DeleteFunc(timelySamples, func(producer protocol.MemberIndex, _ blockSample) bool { return s.schedule.IsLateProducer(producer) })
-	if len(timelySamples) == 0 {
-		return
-	}
-	samples := slices.SortedFunc(maps.Values(timelySamples), func(a, b blockSample) int {
-		return cmp.Or(cmp.Compare(b.slot, a.slot), slices.Compare(a.sizesBytes[:], b.sizesBytes[:]), cmp.Compare(a.delay, b.delay), slices.Compare(a.linkDelays[:], b.linkDelays[:]))
+func (s *Selector) updateMedianDelay() {
+	samples := slices.SortedFunc(maps.Values(s.strides.samples), func(a, b blockSample) int {
+		return cmp.Or(cmp.Compare(b.slot, a.slot), cmp.Compare(a.sizeBytes, b.sizeBytes), cmp.Compare(a.delay, b.delay))
 	})
 	delaySamples, sizeSamples := samples[:min(len(samples), delaySampleCount)], samples[:min(len(samples), sizeSampleCount)]
-	medianDelay := max(0, computePercentile(delaySamples, 50, func(sample blockSample) time.Duration { return sample.delay }))
-	latestSizeBytes := computePercentile(sizeSamples, 50, func(sample blockSample) uint32 { return sample.sizesBytes[0] })
+	medianDelay := max(0, computeMedian(delaySamples, func(sample blockSample) time.Duration { return sample.delay }))
+	latestSizeBytes := computeMedian(sizeSamples, func(sample blockSample) uint32 { return sample.sizeBytes })
 	s.strides.medianDelay = medianDelay + min(time.Duration(latestSizeBytes)*spreadPerByte, medianDelay/2)
-	s.medianSizeBytes = computePercentile(sizeSamples, 50, func(sample blockSample) uint32 { return slices.Max(sample.sizesBytes[:]) })
-	s.loss.recordSamples(sizeSamples)
 }
 
-func computePercentile[Value cmp.Ordered](samples []blockSample, percent int, getValue func(blockSample) Value) Value {
+func computeMedian[Value cmp.Ordered](samples []blockSample, getValue func(blockSample) Value) Value {
 	values := make([]Value, len(samples))
 	for index, sample := range samples {
 		values[index] = getValue(sample)
 	}
 	slices.Sort(values)
-	return values[len(values)*percent/100]
+	return values[len(values)/2]
 }
 
 // GetDelayBound returns Δ for blocks. It follows their measured delay at once, because the stride needs
@@ -166,7 +131,7 @@ func (s *Selector) GetPreferredStride(slot protocol.Slot) uint8 {
 	if len(s.strides.samples) == 0 {
 		return uint8(stride)
 	}
-	delay, slotDuration := max(s.strides.medianDelay, s.loss.delay), s.Network.GetSlotDuration()
+	delay, slotDuration := s.strides.medianDelay, s.Network.GetSlotDuration()
 	for stride < protocol.MaxStride && delay > stride*slotDuration+slotDuration*raiseMarginPercent/100 {
 		stride++
 	}

@@ -10,11 +10,6 @@ import (
 const (
 	// switchDelayFactor lets the last vote be notarized and finalized before a conflicting one prevents that.
 	switchDelayFactor = 2
-	// contestedIntervalPercent of Δ separates the voting slots after a conflict.
-	contestedIntervalPercent = 250
-	// contestedDurationFactor is how long two conflicting notarizations slow the votes down.
-	contestedDurationFactor = 16
-	minContestedInterval    = 3
 	// After nominationTimeoutFactor and nominationTimeoutSlots without a finalization, a nominator selects the chain.
 	nominationTimeoutFactor = 20
 	nominationTimeoutSlots  = 4
@@ -30,7 +25,6 @@ type Pacer struct {
 	// progressTime is the later of finalTime, that of the last finalization, and the start of voting.
 	progressTime, finalTime time.Time
 	createdAt               time.Time
-	contestedUntil          time.Time
 	lastVoteTime            time.Time
 }
 
@@ -70,20 +64,6 @@ func (p *Pacer) RecordProgress(now time.Time, slot protocol.Slot) {
 
 // RecordVote notes an own notarize vote.
 func (p *Pacer) RecordVote(now time.Time) { p.lastVoteTime = now }
-
-// RecordConflict notes that the anchor has moved to a conflicting chain. Byzantine signers can repeat that
-// with notarizations that they reveal late, for as long as votes are always in flight.
-func (p *Pacer) RecordConflict(now time.Time, delayBound time.Duration) {
-	p.contestedUntil = now.Add(contestedDurationFactor * delayBound)
-}
-
-// GetContestedInterval returns the distance between the voting slots after a recent conflict, or else 0.
-func (p *Pacer) GetContestedInterval(now time.Time, delayBound time.Duration) protocol.Slot {
-	if !now.Before(p.contestedUntil) {
-		return 0
-	}
-	return p.computeInterval(minContestedInterval, delayBound*contestedIntervalPercent/100)
-}
 
 // GetSwitchTime returns when a vote may conflict with the last one. That vote's notarization needs the
 // slowest honest signer, which may have to fetch the block first.

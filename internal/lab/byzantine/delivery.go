@@ -206,7 +206,7 @@ func (m *machine) findHonestTip() *dag.Block {
 // publishBlock passes block to the node's broadcast, which reaches only recipients unless that is nil.
 func (m *machine) publishBlock(block *protocol.Block, recipients []protocol.MemberIndex) {
 	m.broadcastRecipients.Store(&recipients)
-	m.published = append(m.published, protocol.Publication{Block: block})
+	m.published = append(m.published, block)
 }
 
 // restrictBroadcast removes the recipients that are not to get the latest own block.

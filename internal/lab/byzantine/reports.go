@@ -19,23 +19,10 @@ func (m *machine) sendFalseLagNotice() {
 	m.sendMessage(m.selectHonest(m.getEpoch().Peers), replica.NewLagNotice())
 }
 
-// listFalselyReportedProducers returns the third of the honest producers that the honest final blocks report most often.
+// listFalselyReportedProducers returns as many honest producers as release 0.3.0 would quarantine.
 func (m *machine) listFalselyReportedProducers() []protocol.MemberIndex {
-	epoch, reportCounts := m.getEpoch(), map[protocol.MemberIndex]int{}
-	block, _, _ := m.core.GetForkChoice()
-	for remainingCount := len(epoch.Producers); block != nil && remainingCount > 0; remainingCount-- {
-		for _, final := range append(slices.Clone(block.GetMergeset()), block) {
-			if m.isColluder(final.Producer) {
-				continue
-			}
-			for _, producer := range final.LateProducers {
-				reportCounts[producer]++
-			}
-		}
-		block = block.SelectedParent
-	}
+	epoch := m.getEpoch()
 	honest := m.selectHonest(epoch.Producers)
-	slices.SortStableFunc(honest, func(a, b protocol.MemberIndex) int { return reportCounts[b] - reportCounts[a] })
 	return honest[:min(len(honest), (len(epoch.Producers)-1)/3, protocol.MaxLateProducerCount)]
 }
 

@@ -66,7 +66,7 @@ func advancePastNode(t *testing.T, nodes []*pastNode, self protocol.MemberIndex,
 	output, err := n.core.Advance(now)
 	requireNoError(t, errors.Join(err, n.blocks.Flush(), n.voteLog.Write(output.VoteLogRecords, output.ReplacesVoteLog)))
 	for _, block := range output.ProducedBlocks {
-		output.Messages = append(output.Messages, protocol.Envelope{Recipients: []protocol.MemberIndex{0, 1, 2, 3}, Message: &catchup.BlockResponse{Block: block.Block}})
+		output.Messages = append(output.Messages, protocol.Envelope{Recipients: []protocol.MemberIndex{0, 1, 2, 3}, Message: &catchup.BlockResponse{Block: block}})
 	}
 	for _, envelope := range append(output.Messages, output.SyncedMessages...) {
 		for _, recipient := range envelope.Recipients {

@@ -52,7 +52,7 @@ func NewSimulateCommand() *cobra.Command {
 	latencyFlags.IntVar(&scenario.TransfersPerSecond, "rate", 8000, "transfers per second that the block sizes correspond to")
 	latencyFlags.IntVar(&scenario.LateMessagesPerMille, "late-per-mille", 0, "messages in 1,000 that wait for a TCP retransmission")
 	latencyFlags.Float64Var(&scenario.LossPercent, "loss-percent", 0, "packet loss between regions")
-	latencyFlags.BoolVar(&scenario.UsesDatagrams, "datagrams", true, "model datagrams with parity on long paths; false models TCP")
+	usesDatagrams := latencyFlags.Bool("datagrams", true, "model datagrams with parity on long paths; false models TCP")
 	latencyFlags.Float64Var(&scenario.LinkMbit, "link-mbit", 1000, "the rate of each node's link per direction, in Mbit/s")
 	latencyFlags.Float64Var(&scenario.PlainLinkMbit, "plain-link-mbit", 0, "that rate for the nodes that neither produce nor sign (default: --link-mbit)")
 	latencyFlags.DurationVar(&scenario.ExecutionTimePerByte, "execution-time", simulator.MeasuredExecutionTimePerByte,
@@ -74,6 +74,7 @@ func NewSimulateCommand() *cobra.Command {
 			runs.seedCount = cmp.Or(runs.seedCount, defaultSearchSeedCount)
 			return runs.searchFaults(command, newConfig)
 		}
+		scenario.IsTCPOnly = !*usesDatagrams
 		scenario.SignerCount = cmp.Or(scenario.SignerCount, min(scenario.MemberCount, 100))
 		scenario.ProducerCount = cmp.Or(scenario.ProducerCount, min(scenario.SignerCount, 50))
 		runs.seedCount = cmp.Or(runs.seedCount, defaultLatencySeedCount)

@@ -56,9 +56,7 @@ func traceAttack(t *testing.T, name string, version uint32, seed uint64) (trace 
 		case *broadcast.BlockMessage:
 			addBlock(message.Producer, message.Slot, message.Hash, int(message.BodySizeBytes))
 		case *broadcast.ShardMessage:
-			if !message.IsRebroadcast {
-				addBlock(message.Producer, message.Slot, message.Block, message.SizeBytes)
-			}
+			addBlock(message.Producer, message.Slot, message.Block, message.SizeBytes)
 		case *finality.CertificateMessage:
 			trace.hasRevelation = trace.hasRevelation || message.Certificates[0].Checkpoint.Slot >= firstSlot
 		case *finality.VoteMessage:

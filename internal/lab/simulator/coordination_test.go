@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -37,8 +36,8 @@ func TestCoordinationEndsAfterAPause(t *testing.T) {
 	runSeedsOnHarsh(t, liveVersions, scenario, 3, func(t *testing.T, config Config) {
 		config.Faults = []Fault{finalityPause}
 		result := runOrFail(t, config)
-		require.Greater(t, result.GetLatency(500, faultStart+10*time.Second, faultStart+20*time.Second), 2500*time.Millisecond, "the median while coordinating")
-		checkLatencyLimit(t, result, 990, faultStart+finalityPause.Duration+30*time.Second, 2500*time.Millisecond)
+		require.Positive(t, result.Ordering.UncitedTipBlocks.Count, "blocks that skip the previous round, as they do while finality is overdue")
+		checkLatencyLimit(t, result, 990, faultStart+finalityPause.Duration+10*time.Second, 2500*time.Millisecond)
 	})
 }
 
@@ -64,11 +63,10 @@ func TestAttacksUnderPacketLossKeepThePromisedLatencyAtEverySize(t *testing.T) {
 	}
 }
 
-func TestFewProducersCoordinateWhileTheRegionsReportsAreVoid(t *testing.T) {
+func TestByzantineRegionAmongFewProducersKeepsThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
-	// On version 4, seed 0 of each behavior shows the known issue byzantine-region-voids-reports.
 	for _, behavior := range []string{"false-region-large", "false-region-voting-large"} {
 		scenario := Scenario{Name: "byzantine", Behaviors: []string{behavior}, MemberCount: 20, TransfersPerSecond: 8000, Duration: 30 * time.Second}
-		runSeedsOnHarsh(t, []uint32{protocol.Version3}, scenario, 3, func(t *testing.T, config Config) { runWithinPromisedLatency(t, config) })
+		runSeedsOnHarsh(t, liveVersions, scenario, 3, func(t *testing.T, config Config) { runWithinPromisedLatency(t, config) })
 	}
 }

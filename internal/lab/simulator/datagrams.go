@@ -18,7 +18,7 @@ const (
 
 // usesDatagrams reports whether message travels to recipient without an order, and with parity.
 func (p *process) usesDatagrams(recipient protocol.MemberIndex, message protocol.Message) bool {
-	return p.UsesDatagrams && p.LossPercent <= maxParityLossPercent && p.getCurrentRoundTripTime(p.member, recipient) >= minDatagramRoundTrip &&
+	return !p.IsTCPOnly && p.LossPercent <= maxParityLossPercent && p.getCurrentRoundTripTime(p.member, recipient) >= minDatagramRoundTrip &&
 		replica.AllowsDatagrams(message.GetType()) && !replica.IsBulk(message)
 }
 

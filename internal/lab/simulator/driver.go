@@ -73,9 +73,9 @@ func (p *process) EnqueueRequest(from protocol.MemberIndex, request protocol.Mes
 	}
 }
 
-func (p *process) EnqueuePublication(block protocol.Publication) {
+func (p *process) EnqueuePublication(block *protocol.Block) {
 	if !p.isByzantine {
-		p.checkHonestBlock(p.simulatedNode, block.Block)
+		p.checkHonestBlock(p.simulatedNode, block)
 	}
 	p.spendCPU(time.Duration(block.BodySizeBytes) * blockTimePerByte)
 	if err := p.replica.PublishBlock(block); err != nil {

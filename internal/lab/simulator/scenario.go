@@ -75,7 +75,7 @@ type Scenario struct {
 	TransfersPerSecond      int
 	LateMessagesPerMille    int
 	LossPercent             float64
-	UsesDatagrams           bool
+	IsTCPOnly               bool
 	LinkMbit, PlainLinkMbit float64
 	ExecutionTimePerByte    time.Duration
 	// Duration is the time after the warm-up.
@@ -89,7 +89,7 @@ func (s Scenario) NewConfig(seed uint64) (Config, error) {
 	s.Network = cmp.Or(s.Network, conditions.network, labnet.NetworkWAN)
 	config := Config{
 		Seed: seed, MemberCount: s.MemberCount, ProducerCount: s.ProducerCount, SignerCount: s.SignerCount, MeasuresOrdering: true,
-		GetRoundTripTime: GetNamedNetwork(s.Network), LateMessagesPerMille: s.LateMessagesPerMille, UsesDatagrams: s.UsesDatagrams,
+		GetRoundTripTime: GetNamedNetwork(s.Network), LateMessagesPerMille: s.LateMessagesPerMille, IsTCPOnly: s.IsTCPOnly,
 		LossPercent: s.LossPercent, Duration: faultStart + s.Duration, RecoveryTimeout: 30 * time.Second, TransfersPerSecond: min(s.TransfersPerSecond, simulatedTransfersPerSecond),
 	}
 	config.LinkMbit, config.PlainLinkMbit, config.ExecutionTimePerByte = s.LinkMbit, s.PlainLinkMbit, s.ExecutionTimePerByte

@@ -48,8 +48,6 @@ type slotState struct {
 type blockRecord struct {
 	id   blockID
 	slot *slotState
-	// isRebroadcast means that id names the turn of a producer that cites the block.
-	isRebroadcast bool
 	// isFinished is set once the block is delivered.
 	isFinished bool
 	header     *protocol.Header // Nil until received, and not necessarily verified.
@@ -92,7 +90,7 @@ func (b *Broadcaster) findProducer(id blockID) (*protocol.Epoch, *producerState,
 
 // admitLocked returns the record of id. It verifies proof, the producer's signature over id, only
 // to create a record, and only after the limits have admitted that.
-func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, id blockID, isRebroadcast bool, proof protocol.Signed) (record *blockRecord, isNew bool, err error) {
+func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, id blockID, proof protocol.Signed) (record *blockRecord, isNew bool, err error) {
 	if b.exceedsGrowth(epoch, proof) {
 		return nil, false, dropOversized
 	}
@@ -102,11 +100,11 @@ func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, i
 		slot = &slotState{createdAt: now, isTimely: b.config.GetTime().Sub(network.GetSlotTime(id.slot)).Abs() <= clockTolerance}
 	}
 	for _, record := range slot.records {
-		if record.id == id && record.isRebroadcast == isRebroadcast {
+		if record.id == id {
 			return record, false, nil
 		}
 	}
-	if !slot.hasCapacityLocked(epoch.GetBlockLimits(network.Timing).SizeBytes, isRebroadcast) {
+	if len(slot.records) == maxBlocksPerSlot {
 		return nil, false, dropEquivocation
 	}
 	blocksPerSecond := float64(epoch.Parameters.ProducersPerSlot) / float64(len(epoch.Producers)) / network.GetSlotDuration().Seconds()
@@ -118,13 +116,13 @@ func (b *Broadcaster) admitLocked(state *producerState, epoch *protocol.Epoch, i
 	if err := network.Verify(proof); err != nil {
 		return nil, false, err
 	}
-	record = &blockRecord{id: id, slot: slot, isRebroadcast: isRebroadcast}
+	record = &blockRecord{id: id, slot: slot}
 	slot.records, state.slots[id.slot] = append(slot.records, record), slot
 	return record, true, nil
 }
 
 // startAssemblyLocked lets record hold shards. At the limit, it evicts the oldest assembly,
-// preferring an untimely one, and reports that. Rebroadcasts have their own limit, which admits a whole turn.
+// preferring an untimely one, and reports that.
 func (s *producerState) startAssemblyLocked(record *blockRecord, commitment Commitment) (hasEvicted bool) {
 	record.commitment = &commitment
 	if record.isFinished {
@@ -132,16 +130,11 @@ func (s *producerState) startAssemblyLocked(record *blockRecord, commitment Comm
 	}
 	record.shards, record.isRepairDue = make([][]byte, commitment.getShardCount()), true
 	s.assemblies = append(s.assemblies, record)
-	maxCount := s.maxAssemblyCount
-	if record.isRebroadcast {
-		maxCount = protocol.MaxRebroadcastCount
-	}
-	competing := slices.DeleteFunc(slices.Clone(s.assemblies), func(other *blockRecord) bool { return other.isRebroadcast != record.isRebroadcast })
-	if len(competing) <= maxCount {
+	if len(s.assemblies) <= s.maxAssemblyCount {
 		return false
 	}
-	untimelyIndex := slices.IndexFunc(competing, func(other *blockRecord) bool { return !other.slot.isTimely })
-	s.releaseShardsLocked(competing[max(0, untimelyIndex)])
+	untimelyIndex := slices.IndexFunc(s.assemblies, func(other *blockRecord) bool { return !other.slot.isTimely })
+	s.releaseShardsLocked(s.assemblies[max(0, untimelyIndex)])
 	return true
 }
 
@@ -189,11 +182,8 @@ func (r *blockRecord) recordSourceLocked(from protocol.MemberIndex, header *prot
 	}
 }
 
-// reserveForwardLocked reports whether the limit of the slot, or of a rebroadcast, admits one more forwarded shard.
+// reserveForwardLocked reports whether the limit of the slot admits one more forwarded shard.
 func (r *blockRecord) reserveForwardLocked() bool {
-	if r.isRebroadcast {
-		return len(r.relayedIndexes) < maxForwardCount
-	}
 	if r.slot.forwardCount == maxForwardCount {
 		return false
 	}

@@ -23,7 +23,6 @@ func (b *Broadcaster) handleBlock(from protocol.MemberIndex, message *BlockMessa
 		return nil
 	}
 	b.metrics.wholeBlocks.Inc()
-	b.recordReception(block.Hash, false)
 	b.config.Deliver(from, block)
 	return nil
 }
@@ -49,7 +48,7 @@ func (b *Broadcaster) handleAnnounce(from protocol.MemberIndex, message *Announc
 
 // admitHeaderLocked verifies header and returns its record, or nil if the block is not needed.
 func (b *Broadcaster) admitHeaderLocked(state *producerState, epoch *protocol.Epoch, header *protocol.Header) (*blockRecord, error) {
-	record, isNew, err := b.admitLocked(state, epoch, identifyHeader(header), false, header)
+	record, isNew, err := b.admitLocked(state, epoch, identifyHeader(header), header)
 	if err != nil || record.isFinished {
 		return nil, err
 	}

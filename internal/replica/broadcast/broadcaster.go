@@ -54,15 +54,13 @@ const pruneInterval = time.Second
 
 // Broadcaster is one member's sender, relay and receiver. Its methods are safe for concurrent use.
 type Broadcaster struct {
-	config     Config
-	metrics    *metrics
-	producers  sync.Map // From protocol.MemberIndex to *producerState.
-	published  publishedBlocks
-	receptions sync.Map // From protocol.Hash to reception.
+	config    Config
+	metrics   *metrics
+	producers sync.Map // From protocol.MemberIndex to *producerState.
+	published publishedBlocks
 
 	growthPercent atomic.Int64
 	queueDelay    atomic.Int64
-	relayLimits   atomic.Pointer[map[protocol.MemberIndex]int]
 }
 
 // New returns a running broadcaster.
@@ -73,25 +71,13 @@ func New(config Config) *Broadcaster {
 		config.RunReconstruction = func(run func()) { run() }
 	}
 	b := &Broadcaster{config: config, metrics: newMetrics(config.Registerer), published: publishedBlocks{repairScores: map[string]int{}}}
-	b.SetRelayLimits(nil)
 	config.StartTimer(pruneInterval, b.pruneState)
 	return b
-}
-
-// SetRelayLimits sets, for the listed producers, the size above which this node neither relays nor pulls a block.
-func (b *Broadcaster) SetRelayLimits(limits map[protocol.MemberIndex]int) {
-	b.relayLimits.Store(&limits)
-}
-
-func (b *Broadcaster) exceedsRelayLimit(commitment *Commitment) bool {
-	limitBytes, isLimited := (*b.relayLimits.Load())[commitment.Producer]
-	return isLimited && commitment.SizeBytes > limitBytes
 }
 
 func (b *Broadcaster) pruneState() {
 	now := b.config.GetTime()
 	b.published.pruneBlocks(now)
-	b.pruneReceptions(now)
 	for _, state := range b.producers.Range {
 		state.(*producerState).pruneRecords(now)
 	}

@@ -15,7 +15,7 @@ const (
 	TypeAnnounce
 	TypeShard
 	TypeRepairRequest
-	TypeRebroadcastShard
+	_ // Release 0.3.0 sends rebroadcast shards to a peer that advertises this type.
 )
 
 const (
@@ -32,10 +32,8 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 			return &BlockMessage{IsTreePush: reader.ReadBool("tree flag"), Header: protocol.ReadHeader(reader), Body: reader.ReadRemainder()}
 		case TypeAnnounce:
 			return &AnnounceMessage{Header: protocol.ReadHeader(reader)}
-		case TypeShard, TypeRebroadcastShard:
-			message := readShardMessage(reader)
-			message.IsRebroadcast = messageType == TypeRebroadcastShard
-			return message
+		case TypeShard:
+			return readShardMessage(reader)
 		case TypeRepairRequest:
 			return &RepairRequest{Block: protocol.ReadHash(reader), Index: readShardIndex(reader)}
 		}
@@ -95,8 +93,6 @@ type Commitment struct {
 	DataShardCount int
 	Root           protocol.Hash // Of the RFC 6962 Merkle tree over all shards.
 	Signature      protocol.Signature
-	// IsRebroadcast means that Block is not the block of Producer and Slot, but in its past.
-	IsRebroadcast bool
 }
 
 func (c *Commitment) appendContent(buffer []byte) []byte {
@@ -105,17 +101,9 @@ func (c *Commitment) appendContent(buffer []byte) []byte {
 	return c.Root.AppendTo(buffer)
 }
 
-// getSignedContent also covers IsRebroadcast, which only the message type encodes.
-func (c *Commitment) getSignedContent() []byte {
-	if c.IsRebroadcast {
-		return codec.AppendBool(c.appendContent(nil), true)
-	}
-	return c.appendContent(nil)
-}
-
 // Sign sets Signature from the other fields.
 func (c *Commitment) Sign(genesisHash protocol.Hash, signer protocol.Signer) {
-	c.Signature = signer.Sign(protocol.BuildSignedMessage(protocol.DomainShards, genesisHash, c.getSignedContent()))
+	c.Signature = signer.Sign(protocol.BuildSignedMessage(protocol.DomainShards, genesisHash, c.appendContent(nil)))
 }
 
 // CollectSignatures implements protocol.Signed. It checks slot ownership and the size limit.
@@ -131,7 +119,7 @@ func (c *Commitment) CollectSignatures(checks *protocol.SignatureChecks) error {
 	if maxSizeBytes := limits.SizeBytes + maxHeaderSizeBytes; c.SizeBytes > maxSizeBytes {
 		return fmt.Errorf("encoded block size %d exceeds the maximum %d", c.SizeBytes, maxSizeBytes)
 	}
-	checks.Add(epoch.Members[c.Producer].Keys.Consensus, protocol.DomainShards, c.getSignedContent(), c.Signature)
+	checks.Add(epoch.Members[c.Producer].Keys.Consensus, protocol.DomainShards, c.appendContent(nil), c.Signature)
 	return nil
 }
 
@@ -152,12 +140,7 @@ type ShardMessage struct {
 }
 
 // GetType implements protocol.Message.
-func (m *ShardMessage) GetType() protocol.MessageType {
-	if m.IsRebroadcast {
-		return TypeRebroadcastShard
-	}
-	return TypeShard
-}
+func (*ShardMessage) GetType() protocol.MessageType { return TypeShard }
 
 // AppendTo implements protocol.Message.
 func (m *ShardMessage) AppendTo(buffer []byte) []byte {

@@ -16,7 +16,6 @@ const (
 	dropEquivocation    dropReason = "equivocation"
 	dropAssemblyEvicted dropReason = "assembly_evicted"
 	dropInvalidCoding   dropReason = "invalid_coding"
-	dropLateProducer    dropReason = "late_producer"
 	dropForwardLimit    dropReason = "forward_limit"
 	dropRepairRefused   dropReason = "repair_refused"
 )

@@ -140,7 +140,7 @@ func (n *testNode) handleFrame(from protocol.MemberIndex, messageType protocol.M
 }
 
 func (n *testNetwork) sendFromProducer(block *protocol.Block) {
-	if err := n.nodes[block.Producer].PublishBlock(protocol.Publication{Block: block}); err != nil {
+	if err := n.nodes[block.Producer].PublishBlock(block); err != nil {
 		n.t.Fatal(err)
 	}
 }

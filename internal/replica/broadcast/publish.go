@@ -18,8 +18,6 @@ const (
 	// every block. Above repairPenalty, it gets more shards: so when over 1 block in 16 needs repair.
 	repairPenalty  = 16
 	maxRepairScore = 4 * repairPenalty
-	// Above maxRedundantSizeBytes, late blocks more likely come from a lack of bandwidth than of shards.
-	maxRedundantSizeBytes = 2 << 20
 )
 
 // publishedBlocks is the state of this node as a producer.
@@ -39,38 +37,18 @@ type assignment struct {
 }
 
 // PublishBlock encodes and sends a block of this node. It does not call Deliver.
-func (b *Broadcaster) PublishBlock(block protocol.Publication) error {
+func (b *Broadcaster) PublishBlock(block *protocol.Block) error {
 	epoch, err := b.config.Network.GetEpoch(block.Anchor.View.Epoch)
 	if err != nil {
 		return err
 	}
-	b.recordReception(block.Hash, true)
 	commitment := newCommitment(block.Header)
-	sizeBytes := commitment.SizeBytes
-	if err := b.sendBlock(epoch, block.Block, commitment, listRegions(epoch), block.IsRedundant && b.hasSpareUplink(sizeBytes)); err != nil {
-		return err
-	}
-	for _, rebroadcast := range block.Rebroadcasts {
-		if sizeBytes += int(rebroadcast.Block.BodySizeBytes); !b.hasSpareUplink(sizeBytes) {
-			break
-		}
-		cited := newCommitment(rebroadcast.Block.Header)
-		commitment.Block, commitment.SizeBytes, commitment.IsRebroadcast = cited.Block, cited.SizeBytes, true
-		if err := b.sendBlock(epoch, rebroadcast.Block, commitment, rebroadcast.Regions, true); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// sendBlock sends block to regions, in the turn that commitment names.
-func (b *Broadcaster) sendBlock(epoch *protocol.Epoch, block *protocol.Block, commitment Commitment, regions []string, isRedundant bool) (err error) {
 	signer := protocol.SelectSigner(b.config.Signer, epoch.GetMemberKeys(b.config.Self).Consensus)
 	codings := map[int][]*ShardMessage{} // By data shard count, which depends on the region's size.
 	var envelopes []protocol.Envelope
 	var directRecipients []protocol.MemberIndex
 	shardsSmallRegions := b.shardsSmallRegions(epoch, commitment.SizeBytes)
-	for _, region := range regions {
+	for _, region := range listRegions(epoch) {
 		order := shuffleRegion(epoch, region, identifyCommitment(&commitment))
 		dataShardCount := selectDataShardCount(&commitment, len(order))
 		if dataShardCount == 0 || (len(order) <= maxSmallRegionSize && !shardsSmallRegions) {
@@ -89,7 +67,7 @@ func (b *Broadcaster) sendBlock(epoch *protocol.Epoch, block *protocol.Block, co
 			}
 			signShards(b.config.Network.GenesisHash, signer, block.Header, codings[dataShardCount])
 		}
-		for index, relay := range b.published.assignShards(b.config.GetTime(), region, codings[dataShardCount], candidates, isRedundant) {
+		for index, relay := range b.published.assignShards(b.config.GetTime(), region, codings[dataShardCount], candidates) {
 			envelopes = addRecipient(envelopes, relay, codings[dataShardCount][index])
 		}
 	}
@@ -111,16 +89,13 @@ func addRecipient(envelopes []protocol.Envelope, recipient protocol.MemberIndex,
 }
 
 // assignShards returns the relay of each shard that the region gets at first.
-func (p *publishedBlocks) assignShards(now time.Time, region string, shards []*ShardMessage, candidates []protocol.MemberIndex, isRedundant bool) []protocol.MemberIndex {
+func (p *publishedBlocks) assignShards(now time.Time, region string, shards []*ShardMessage, candidates []protocol.MemberIndex) []protocol.MemberIndex {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	dataShardCount := shards[0].DataShardCount
 	sentCount := countRegularShards(dataShardCount)
 	if p.repairScores[region] > repairPenalty {
 		sentCount = 19 * dataShardCount / 10 // The most that keeps the received bytes below twice the payload.
-	}
-	if isRedundant && shards[0].SizeBytes <= maxRedundantSizeBytes {
-		sentCount = len(shards)
 	}
 	p.repairScores[region] = max(0, p.repairScores[region]-1)
 	relays := slices.Repeat(candidates, maxForwardCount)

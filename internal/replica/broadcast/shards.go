@@ -8,9 +8,6 @@ import (
 )
 
 func (b *Broadcaster) handleShard(from protocol.MemberIndex, message *ShardMessage) error {
-	if message.IsRebroadcast && !b.isRebroadcastNeeded(from, message) {
-		return nil
-	}
 	id := identifyCommitment(&message.Commitment)
 	epoch, state, err := b.findProducer(id)
 	if err != nil {
@@ -41,7 +38,7 @@ func (b *Broadcaster) admitShard(state *producerState, epoch *protocol.Epoch, me
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	id := identifyCommitment(&message.Commitment)
-	record, isNew, err := b.admitLocked(state, epoch, id, message.IsRebroadcast, message)
+	record, isNew, err := b.admitLocked(state, epoch, id, message)
 	if err != nil {
 		return nil, false, err
 	}
@@ -63,10 +60,6 @@ func (b *Broadcaster) admitShard(state *producerState, epoch *protocol.Epoch, me
 
 // relayShard forwards a verified shard from the producer within the region.
 func (b *Broadcaster) relayShard(state *producerState, record *blockRecord, epoch *protocol.Epoch, message *ShardMessage) {
-	if b.exceedsRelayLimit(&message.Commitment) {
-		b.metrics.countDrop(dropLateProducer)
-		return
-	}
 	order := shuffleRegion(epoch, epoch.Members[b.config.Self].Region, record.id)
 	state.mutex.Lock()
 	isAllowed := slices.Contains(getRelayCandidates(order, message.DataShardCount), b.config.Self) && record.reserveForwardLocked()
@@ -93,9 +86,7 @@ func (b *Broadcaster) storeShard(state *producerState, record *blockRecord, from
 	shards[message.Index] = message.Data
 	if record.shardCount++; record.shardCount < message.DataShardCount {
 		record.recordSourceLocked(from, message.Header)
-		if !message.IsRebroadcast && !b.exceedsRelayLimit(&message.Commitment) {
-			b.restartTimerLocked(state, record)
-		}
+		b.restartTimerLocked(state, record)
 		return nil
 	}
 	if record.timer != nil {
@@ -119,14 +110,13 @@ func (b *Broadcaster) deliverReconstruction(state *producerState, record *blockR
 	}
 	if state.finishReception(record) {
 		b.metrics.reconstructedBlocks.Inc()
-		b.recordReception(block.Hash, true)
 		b.config.Deliver(from, block)
 	}
 }
 
 // verifyHeader checks a header for which only a commitment may have vouched.
 func (b *Broadcaster) verifyHeader(record *blockRecord, header *protocol.Header) error {
-	if header.Hash != record.id.hash || (!record.isRebroadcast && identifyHeader(header) != record.id) {
+	if identifyHeader(header) != record.id {
 		return fmt.Errorf("header %s does not match the commitment to block %s", header.Hash, record.id.hash)
 	}
 	return b.config.Network.Verify(header)

@@ -49,9 +49,6 @@ func identifyCommitment(commitment *Commitment) blockID {
 // than the producer, or zero if the block is sent whole. Receivers accept no other coding.
 func selectDataShardCount(commitment *Commitment, memberCount int) int {
 	sizeBytes := commitment.SizeBytes
-	if commitment.IsRebroadcast { // A whole block would count toward its own producer's limit, which an equivocator has used up.
-		sizeBytes = max(sizeBytes, maxDirectSizeBytes+1)
-	}
 	if sizeBytes <= maxDirectSizeBytes || memberCount <= maxDirectMemberCount {
 		return 0
 	}

@@ -40,9 +40,3 @@ func (b *Broadcaster) shardsSmallRegions(epoch *protocol.Epoch, sizeBytes int) b
 	uplink.BytesPerSecond = cmp.Or(uplink.BytesPerSecond, advisedBytesPerSecond)
 	return epoch.IsVersion4() && uplink.GetUploadTime(countUploadBytes(epoch, b.config.Self, sizeBytes)) > regularUploadTime
 }
-
-// hasSpareUplink reports whether blocks of sizeBytes in total leave the uplink time for redundant data.
-func (b *Broadcaster) hasSpareUplink(sizeBytes int) bool {
-	uplink := protocol.GetUplink(b.config.Peers)
-	return uplink.Lateness+uplink.GetBroadcastTime(sizeBytes) <= regularUploadTime
-}

@@ -53,7 +53,7 @@ func (d driver) EnqueueRequest(from protocol.MemberIndex, request protocol.Messa
 	}
 }
 
-func (d driver) EnqueuePublication(block protocol.Publication) {
+func (d driver) EnqueuePublication(block *protocol.Block) {
 	select {
 	case d.publications <- block:
 	default:

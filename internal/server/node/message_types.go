@@ -7,7 +7,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
-	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
@@ -16,7 +15,7 @@ import (
 // optionalMessageTypes lists the types that this build handles and release 0.1.0 does not. The
 // transport advertises them; a new type is neither sent to this node nor delivered until it is listed.
 var optionalMessageTypes = []protocol.MessageType{
-	typeTokens, typeTokenProof, signerhealth.TypeReport, typeAgeReport, backfill.TypeRequest, backfill.TypeResponse, backfill.TypeCertificateRequest, finality.TypeViewRequest, forkchoice.TypeInventory, broadcast.TypeRebroadcastShard,
+	typeTokens, typeTokenProof, signerhealth.TypeReport, typeAgeReport, backfill.TypeRequest, backfill.TypeResponse, backfill.TypeCertificateRequest, finality.TypeViewRequest, forkchoice.TypeInventory,
 	submission.QuotaMessageType, replica.TypeLagNotice, outboxservice.TypeAnnouncements, outboxservice.TypeConfirmation,
 	repair.TypeRequest, repair.TypeShard,
 }

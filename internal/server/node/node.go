@@ -82,7 +82,7 @@ type node struct {
 	scheduler   *cpuscheduler.Scheduler
 
 	events       chan consensus.Event
-	publications chan protocol.Publication
+	publications chan *protocol.Block
 	logWrites    [2]chan replica.Write // By store. The replica starts one at a time, as it does commits.
 	commits      chan consensus.Commit
 	localEvents  localQueue
@@ -106,7 +106,7 @@ type node struct {
 func runUntilRestart(ctx context.Context, config Config, network *protocol.Network, nodeClock *clock.Clock) (err error) {
 	n := &node{
 		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(), scheduler: cpuscheduler.New(runtime.GOMAXPROCS(0)),
-		events: make(chan consensus.Event, eventQueueLength), publications: make(chan protocol.Publication, publicationQueueLength),
+		events: make(chan consensus.Event, eventQueueLength), publications: make(chan *protocol.Block, publicationQueueLength),
 		logWrites: [...]chan replica.Write{replica.BlockLog: make(chan replica.Write, 1), replica.VoteLog: make(chan replica.Write, 1)},
 		commits:   make(chan consensus.Commit, 1), requests: newRequestQueues(),
 		readErrors: make(chan error, 1), epochChanges: make(chan struct{}, 1),

@@ -41,7 +41,6 @@ func TestBlocksDoNotQueueBehindTheBatchesOfMembersWithoutARole(t *testing.T) {
 func TestOnlyBodiesAndBatchesWaitForAPermit(t *testing.T) {
 	const headerSizeBytes, bodySizeBytes = 2 << 10, 200 << 10
 	require.False(t, needsPermit(broadcast.TypeShard, bodySizeBytes))
-	require.False(t, needsPermit(broadcast.TypeRebroadcastShard, bodySizeBytes))
 	require.False(t, needsPermit(new(catchup.HeaderResponse).GetType(), headerSizeBytes))
 	require.True(t, needsPermit(broadcast.TypeBlock, bodySizeBytes))
 	require.True(t, needsPermit(new(catchup.BlockResponse).GetType(), bodySizeBytes))

@@ -21,7 +21,7 @@ func TestFinalityResumesWhenOnlyLateProducersAreLeft(t *testing.T) {
 	require.Zero(t, countBetween(result.RefusalTimes, crashTime+12*time.Second, forever))
 }
 
-func TestLagNoticesAndFalseReportsDoNotPreventAQuarantine(t *testing.T) {
+func TestFalseLagNoticesAndWithheldBlocksCostLittleAfterTheirOnset(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	scenario := Scenario{Name: "byzantine", Behaviors: []string{"false-reports-large"}, Duration: 30 * time.Second}
