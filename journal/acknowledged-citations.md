@@ -1,0 +1,30 @@
+# Acknowledged citations and one fallback
+
+Reports, quarantine, rebroadcasts, the packet-loss mode and the contested mode each answered one attack. Together they exceeded 12 s in 5 of 30
+seeds of `echoed-threshold`. [Variant C](liveness-choice.md) replaced them. [Design S](single-mode.md) and [header-first consensus](header-first.md)
+were rejected, because each depends on one rotating producer.
+
+Figures are simulated, on the tuning seeds 1 to 3 only, for 30 s: the mean p99 of the worst 10 s (worst seed), in seconds. **No campaign on new seeds has run.**
+
+| Departure from the prototype | Reason or measurement |
+|---|---|
+| A signer without a current inventory prevents no citation | An idle network, a partition and release 0.3.0 then need no special case. `mixed`, `wan`, 25 nodes, before shard repair: 2.5 (2.6), against 4.5 (8.2) with a strict quorum. |
+| The past of the previous own block stays citable | Otherwise nothing announces a partition's branch (reasoned). |
+| A signer prefers no block that omits acknowledged blocks of over a third of the producers | Under `echoed-unmerged`, an empty Byzantine chain stayed ahead and was finalized without transfers. `harsh`, 20 nodes: 7.1 (7.6), against 11.7 (15.3) on two seeds; 50 nodes: 6.7 (7.5). |
+| The rank timeout is 2Δ, not 3Δ | 20 nodes: `echoed-threshold` on `harsh` 5.9 (6.4), against 6.3 (7.9); `mixed` on `wan` 2.5 (2.5), against 2.7 (3.2); `echoed-unmerged` 11.7, against 19.1. |
+| The overdue timeout is two rounds and 6Δ | A count of slots does not follow jitter or short slots (reasoned). |
+| A capped step may take the slot after the anchor's | At 20,000 transfers/s, a trace showed votes 3 s after the agreement. The mean stayed at 8.4 (9.7), so no gain is shown. |
+| The tentative chain follows the supported block | Not measured by itself. 17 to 32% of the results are still reversed under the echoing attacks, and 4 to 12% under `mixed`. |
+| No certificate accompanies a block | `echoed-threshold`, before shard repair: 6.5 (7.2), against 6.3 (6.9). |
+
+## What failed
+
+- Leaving the coordination sooner. Ignoring late blocks and equivocators' blocks, or a window of 1 s, raised `mixed` on `wan` from 2.5 to 2.9. The old code had 2.2 (2.6).
+- Narrower ties against `echoed-unmerged`: 14.4 (19.8) with 8 slots, and 9.9 (15.3) with 4.
+- Avoiding a censor for 40 s instead of 10 s: no consistent gain.
+
+## Open
+
+Coordination is slower than a working quarantine. With 10 nodes and 20,000 transfers/s on `harsh`, `unreported-large` settles at a p99 of 7 s, above
+its test's 4 s. [demotion.patch](demotion.patch) lets each node demote producers whose blocks repeatedly reach the voters late. It lowered
+`false-reports-large` on `wan` from 4.0 to 2.6 on one seed. It is not applied: that test still fails on seed 2 (6.8 s), and `TestCoordinationEndsAfterAPause` fails with it.
