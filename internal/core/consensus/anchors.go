@@ -84,6 +84,7 @@ func (c *Core) handleCertificate(now time.Time, certificate *protocol.Certificat
 	anchor := certificate.GetAnchor()
 	if certificate.Kind == protocol.VoteFinalize {
 		c.addFinalization(now, certificate)
+		c.selector.RecordFinalization(certificate)
 	}
 	if anchor.View.Compare(c.chain.anchor.View) <= 0 {
 		return

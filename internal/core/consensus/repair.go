@@ -56,6 +56,9 @@ func (c *Core) requestMissingBlocksIfDue(now time.Time) {
 			mayLackBody := len(bodies) == 0 || (c.GetSchedule().IsOverdue && len(bodies) < maxTurnBodyCount)
 			if mayLackBody && turn.Producer != c.config.Self && !c.selector.IsIdle(turn.Slot) {
 				turns, held = append(turns, turn), append(held, bodies...)
+				if len(bodies) == 0 {
+					c.selector.RecordLateBlock(now, turn)
+				}
 			}
 		}
 		state.checkedSlot = round.LastSlot

@@ -44,6 +44,9 @@ func (c *Core) getForkChoiceState(now time.Time) forkchoice.State {
 func (c *Core) updateSchedule(now time.Time) {
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
 	if cache, slot := &c.forkChoice, c.network.GetSlotAt(now); slot != cache.checkedSlot || c.chain.version != cache.checkedVersion {
+		if slot != cache.checkedSlot {
+			c.selector.UpdateDemotions(c.getForkChoiceState(now))
+		}
 		cache.checkedSlot, cache.checkedVersion = slot, c.chain.version
 		c.selector.UpdateOverdue(c.getForkChoiceState(now), c.chain.final)
 	}

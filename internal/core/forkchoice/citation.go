@@ -25,10 +25,13 @@ const (
 // It always admits the past of the previous own block, so that the branches of a partition are merged after it.
 func (s *Selector) NewCitationCheck(state State, slot protocol.Slot) func(*dag.Block) bool {
 	isAcknowledged, previousSlot := s.newAcknowledgmentCheck(state), s.getPreviousRound(slot).FirstSlot
+	voterReports := s.resolveInventoriesOf(state, s.listVoters(state.Epoch), time.Time{})
 	return func(block *dag.Block) bool {
 		switch age := s.GetStartTime(slot).Sub(s.GetStartTime(block.Slot)); {
 		case s.schedule.IsOverdue && age < state.scaleDelayBound(minCitedAgePercent):
 			return false
+		case s.isPassedOver(block.Producer):
+			return countHolders(voterReports, block) >= state.Epoch.Quorum
 		case !s.schedule.IsOverdue && (block.Slot >= previousSlot || age < state.scaleDelayBound(acknowledgmentDelayPercent)):
 			return true
 		}

@@ -82,8 +82,12 @@ func (s *Selector) AddInventory(now time.Time, member protocol.MemberIndex, inve
 type report []*dag.Block
 
 // resolveInventories returns a report for each signer's inventory that arrived after since.
-func (s *Selector) resolveInventories(state State, since time.Time) (reports []report) {
-	for _, signer := range state.Epoch.Signers {
+func (s *Selector) resolveInventories(state State, since time.Time) []report {
+	return s.resolveInventoriesOf(state, state.Epoch.Signers, since)
+}
+
+func (s *Selector) resolveInventoriesOf(state State, signers []protocol.MemberIndex, since time.Time) (reports []report) {
+	for _, signer := range signers {
 		inventory := s.inventories[signer]
 		// Without the block of its anchor, an inventory says nothing about that block's past.
 		if !inventory.time.After(since) || len(inventory.Blocks) == 0 || state.DAG.GetBlock(inventory.Blocks[0]) == nil {

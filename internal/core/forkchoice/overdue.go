@@ -24,6 +24,6 @@ func (s *Selector) UpdateOverdue(state State, final *dag.Block) {
 	dueTime := state.Now.Add(-state.scaleDelayBound(overdueTimeoutPercent) - time.Duration(slotCount)*s.Network.GetSlotDuration())
 	firstSlot, endSlot := s.Network.GetSlotAt(dueTime.Add(-maxOverdueDuration)), s.schedule.GetRound(s.Network.GetSlotAt(dueTime)+1).FirstSlot
 	s.schedule.IsOverdue = dueTime.Sub(s.GetStartTime(final.Slot)) > protocol.IdleInterval || slices.ContainsFunc(s.recentBlocks, func(block *dag.Block) bool {
-		return block.Slot >= firstSlot && block.Slot < endSlot && block.OperationCount > 0
+		return block.Slot >= firstSlot && block.Slot < endSlot && block.OperationCount > 0 && !s.schedule.IsDemoted(block.Producer)
 	})
 }

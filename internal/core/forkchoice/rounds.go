@@ -44,7 +44,7 @@ func (s *Selector) mayBeOutranked(state State, block *dag.Block) bool {
 // isDecided reports whether no missing block of round could replace best.
 func (s *Selector) isDecided(state State, round protocol.Round, best *dag.Block) bool {
 	return s.isUnused(round) || !s.lacksBlock(state, round, func(slot protocol.Slot, producer protocol.MemberIndex) bool {
-		return best == nil || s.outranks(slot, producer, best)
+		return !s.isPassedOver(producer) && (best == nil || s.outranks(slot, producer, best))
 	})
 }
 
@@ -58,7 +58,9 @@ func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.B
 		return state.Descendants[0], state.Now.Add(maxOpenAge)
 	}
 	getScore := s.computeConfirmedScores(state)
-	isUsable := func(block *dag.Block) bool { return !s.mayBeOutranked(state, block) }
+	isUsable := func(block *dag.Block) bool {
+		return (block == state.Descendants[0] || !s.isPassedOver(block.Producer)) && !s.mayBeOutranked(state, block)
+	}
 	anchorSlot, currentSlot := state.Descendants[0].Slot, s.Network.GetSlotAt(state.Now)
 	recentSlot := s.Network.GetSlotAt(state.Now.Add(-maxBypassedAgeFactor * state.DelayBound))
 	closedSlot := s.getFirstComparedSlot(state) // The blocks of the anchor's own round do not extend it.

@@ -48,6 +48,7 @@ type Selector struct {
 	confirmed  map[*dag.Block]bool
 	strides    strideState
 	preference preference
+	demotion   demotionState
 }
 
 type slotBlocks struct {
@@ -76,6 +77,7 @@ func NewSelector(config Config) *Selector {
 	return &Selector{
 		Config: config, slots: map[protocol.Slot]*slotBlocks{}, inventories: map[protocol.MemberIndex]receivedInventory{},
 		confirmed: map[*dag.Block]bool{}, strides: strideState{samples: map[protocol.MemberIndex]blockSample{}},
+		demotion: demotionState{records: map[protocol.MemberIndex]latenessRecord{}, votedSlots: map[protocol.MemberIndex]protocol.Slot{}},
 	}
 }
 
@@ -202,6 +204,8 @@ func (s *Selector) findBest(state State, blocks []*dag.Block, getScore func(*dag
 // GHOSTDAG's own tie-break: the earlier slot, then the higher priority.
 func (s *Selector) outranks(slot protocol.Slot, producer protocol.MemberIndex, other *dag.Block) bool {
 	switch {
+	case s.isPassedOver(producer) != s.isPassedOver(other.Producer):
+		return s.isPassedOver(other.Producer)
 	case slot == other.Slot:
 		return s.Network.GetBlockPriority(slot, producer) > s.Network.GetBlockPriority(slot, other.Producer)
 	case s.schedule.GetRound(slot) == s.schedule.GetRound(other.Slot):

@@ -172,5 +172,5 @@ func (h *producerHistory) recordBypass(now time.Time, producer protocol.MemberIn
 
 func (h *producerHistory) isSuspect(now time.Time, producer protocol.MemberIndex) bool {
 	state := h.getState(producer)
-	return state.lastOverdueSlot > state.lastTimelySlot || now.Before(state.avoidedUntil) || now.Before(state.lowQuotaUntil)
+	return h.schedule.IsDemoted(producer) || state.lastOverdueSlot > state.lastTimelySlot || now.Before(state.avoidedUntil) || now.Before(state.lowQuotaUntil)
 }

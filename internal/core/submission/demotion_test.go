@@ -8,17 +8,17 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-func TestRouterSendsNothingToALateProducer(t *testing.T) {
-	var lateProducers []protocol.MemberIndex
+func TestRouterAvoidsDemotedProducers(t *testing.T) {
+	var demotedProducers []protocol.MemberIndex
 	for range 8 { // Each iteration adds the router's previous choice.
 		h, conditions := newHarness(), Conditions{}
-		conditions.Schedule.SetLateProducers(lateProducers)
+		conditions.Schedule.SetDemotedProducers(demotedProducers)
 		h.router.SetConditions(conditions)
 		h.submitTransfers(1, 0)
 		envelopes := h.router.Advance(h.now)
 		envelopes = append(envelopes, h.router.Advance(h.router.GetSendDeadline())...)
 		require.Len(t, envelopes, 1)
-		require.NotContains(t, lateProducers, envelopes[0].Recipients[0])
-		lateProducers = append(lateProducers, envelopes[0].Recipients[0])
+		require.NotContains(t, demotedProducers, envelopes[0].Recipients[0])
+		demotedProducers = append(demotedProducers, envelopes[0].Recipients[0])
 	}
 }

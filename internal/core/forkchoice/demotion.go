@@ -1,0 +1,118 @@
+package forkchoice
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// Coordination bounds the delay that withheld blocks cause, but is slow. So a node demotes the producers whose blocks
+// repeatedly reach a quorum late, and then rarely needs to coordinate. It decides that alone, from what it receives anyway.
+// Finality never depends on it, because a demotion has no effect on votes while finality is overdue (journal/acknowledged-citations.md).
+const (
+	// A block is late at a signer that lacks it lateBlockPercent of Δ after its production.
+	lateBlockPercent = 250
+	// minLateBlockCount late blocks demote a producer. Its count, which stops at maxLateBlockCount, lapses
+	// lapseRotationCount rotations and lapseMargin per late block after the last one. Counts start for demotionDuration after finality was overdue.
+	lapseRotationCount = 2
+	lapseMargin        = 4 * time.Second
+	minLateBlockCount  = 2
+	maxLateBlockCount  = 16
+	demotionDuration   = 30 * time.Second
+	// A signer is a voter if it has signed a finalization of the last voterDuration before the latest one.
+	voterDuration = 2 * time.Second
+)
+
+type demotionState struct {
+	records map[protocol.MemberIndex]latenessRecord
+	// votedSlots has the slot of each signer's latest finalization, and finalSlot the highest of them.
+	votedSlots map[protocol.MemberIndex]protocol.Slot
+	finalSlot  protocol.Slot
+	// overdueAt is when finality was last overdue.
+	overdueAt time.Time
+}
+
+type latenessRecord struct {
+	lateBlockCount int
+	lastSlot       protocol.Slot
+}
+
+// RecordFinalization records which signers vote.
+func (s *Selector) RecordFinalization(certificate *protocol.Certificate) {
+	s.demotion.finalSlot = max(s.demotion.finalSlot, certificate.Checkpoint.Slot)
+	for _, signature := range certificate.Signatures {
+		s.demotion.votedSlots[signature.Signer] = max(s.demotion.votedSlots[signature.Signer], certificate.Checkpoint.Slot)
+	}
+}
+
+func (s *Selector) listVoters(epoch *protocol.Epoch) []protocol.MemberIndex {
+	slotCount := s.Network.Timing.CountSlots(voterDuration.Milliseconds())
+	return slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool {
+		return s.demotion.votedSlots[signer]+slotCount < s.demotion.finalSlot
+	})
+}
+
+// RecordLateBlock counts the block of turn as late. A count starts only if finality has recently been overdue.
+func (s *Selector) RecordLateBlock(now time.Time, turn protocol.Turn) {
+	record, isKnown := s.demotion.records[turn.Producer]
+	if turn.Slot > record.lastSlot && (isKnown || now.Sub(s.demotion.overdueAt).Abs() < demotionDuration) {
+		s.demotion.records[turn.Producer] = latenessRecord{min(record.lateBlockCount+1, maxLateBlockCount), turn.Slot}
+	}
+}
+
+// UpdateDemotions counts the late blocks that the inventories show, and sets the schedule's demoted producers.
+func (s *Selector) UpdateDemotions(state State) {
+	demotion := &s.demotion
+	if s.schedule.IsOverdue {
+		demotion.overdueAt = state.Now
+	}
+	if len(demotion.records) == 0 && state.Now.Sub(demotion.overdueAt).Abs() >= demotionDuration {
+		return
+	}
+	s.recordBlocksThatVotersLack(state)
+	rotationSlotCount := len(state.Epoch.Producers) / state.Epoch.Parameters.ProducersPerSlot
+	lifetime := time.Duration(lapseRotationCount*rotationSlotCount) * s.Network.GetSlotDuration()
+	maps.DeleteFunc(demotion.records, func(_ protocol.MemberIndex, record latenessRecord) bool {
+		return state.Now.Sub(s.GetStartTime(record.lastSlot)).Abs() > lifetime+time.Duration(record.lateBlockCount)*lapseMargin
+	})
+	// Load and packet loss make every producer's blocks late. So a count must be over twice that of the worst producer that cannot be Byzantine.
+	producers := slices.SortedFunc(slices.Values(state.Epoch.Producers), func(a, b protocol.MemberIndex) int {
+		return cmp.Compare(demotion.records[b].lateBlockCount, demotion.records[a].lateBlockCount)
+	})
+	minCount := max(minLateBlockCount, 2*demotion.records[producers[(len(producers)-1)/3]].lateBlockCount+1)
+	s.schedule.SetDemotedProducers(slices.DeleteFunc(producers, func(producer protocol.MemberIndex) bool {
+		return demotion.records[producer].lateBlockCount < minCount
+	}))
+}
+
+// recordBlocksThatVotersLack counts the blocks without whose late recipients the voters are no quorum. A block that waits for its past is not late.
+func (s *Selector) recordBlocksThatVotersLack(state State) {
+	voters, lateCounts := s.listVoters(state.Epoch), map[*dag.Block]int{}
+	for _, voter := range voters {
+		reports := s.resolveInventoriesOf(state, []protocol.MemberIndex{voter}, state.Now.Add(-2*state.DelayBound))
+		if len(reports) == 0 {
+			continue
+		}
+		roundTripTime, _ := s.Peers.GetRoundTripTime(voter)
+		dueTime := s.inventories[voter].time.Add(-roundTripTime/2 - state.scaleDelayBound(lateBlockPercent))
+		endSlot := s.schedule.GetRound(s.Network.GetSlotAt(dueTime) + 1).FirstSlot
+		isOmitted := func(block *dag.Block) bool { return !reports[0].includesBlock(block) }
+		for _, block := range s.recentBlocks {
+			if block.Slot >= endSlot || !isOmitted(block) || block.SelectedParent == nil || isOmitted(block.SelectedParent) || slices.ContainsFunc(block.GetMergeset(), isOmitted) {
+				continue
+			}
+			if lateCounts[block]++; len(voters)-lateCounts[block] < state.Epoch.Quorum {
+				s.RecordLateBlock(state.Now, protocol.Turn{Slot: block.Slot, Producer: block.Producer})
+			}
+		}
+	}
+}
+
+// isPassedOver reports whether the blocks of producer lose every tie, and are neither awaited nor candidates for a vote.
+func (s *Selector) isPassedOver(producer protocol.MemberIndex) bool {
+	return !s.schedule.IsOverdue && s.schedule.IsDemoted(producer)
+}
