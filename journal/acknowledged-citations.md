@@ -1,10 +1,10 @@
 # Acknowledged citations and one fallback
 
 Reports, quarantine, rebroadcasts, the packet-loss mode and the contested mode each answered one attack. Together they exceeded 12 s in 5 of 30
-seeds of `echoed-threshold`. [Variant C](liveness-choice.md) replaced them. [Design S](single-mode.md) and [header-first consensus](header-first.md)
+seeds of `echoed-threshold`. [Variant C](liveness-choice.md) replaces them in [variant-c.patch](variant-c.patch), which is **not applied** (see [Open](#open)). [Design S](single-mode.md) and [header-first consensus](header-first.md)
 were rejected, because each depends on one rotating producer.
 
-Figures are simulated, on the tuning seeds 1 to 3 only, for 30 s: the mean p99 of the worst 10 s (worst seed), in seconds. **No campaign on new seeds has run.**
+Figures are simulated, on the tuning seeds 1 to 3 unless noted, for 30 s: the mean p99 of the worst 10 s (worst seed), in seconds.
 
 | Departure from the prototype | Reason or measurement |
 |---|---|
@@ -23,8 +23,31 @@ Figures are simulated, on the tuning seeds 1 to 3 only, for 30 s: the mean p99 o
 - Narrower ties against `echoed-unmerged`: 14.4 (19.8) with 8 slots, and 9.9 (15.3) with 4.
 - Avoiding a censor for 40 s instead of 10 s: no consistent gain.
 
+## Demotion
+
+Coordination is slower than a working quarantine, so C alone failed two tests of the settled p99: 7 to 8 s against 4 s, and 3.9 s against 3 s.
+Each node therefore demotes, by itself, producers whose blocks repeatedly reach the voters late. That lowered `false-reports-large` on `wan` from 4.0 to 2.6 on one seed.
+
+| A demotion lapses after | Result |
+|---|---|
+| 30 s | `TestCoordinationEndsAfterAPause` fails, and one settled p99 is 6.8 s |
+| Two rotations and 4 s | Settled p99 of 4.4 and 6.1 s |
+| Two rotations and 4 s per late block (chosen) | Those tests pass |
+
+That choice used the tests' own seeds. These runs used the new seeds 9001 to 9003, for 40 s, and had no refusal. `harsh` has 5% loss.
+
+| Case | Nodes | Median | Worst 10 s | Reversed |
+|---|---|---|---|---|
+| Healthy, `wan`; `harsh` | 20 | 0.71; 1.66 | 1.1 (1.1); 2.2 (2.4) | 0% |
+| `crash`, `harsh` | 50 | 1.71 | 3.9 (4.4) | 1% |
+| `mixed`, `wan` | 20 | 0.85 | 2.2 (2.5) | 4% |
+| `false-region-voting`, `harsh` | 20 | 1.67 | 2.5 (2.6) | 0% |
+| `echoed-unmerged`, `harsh` | 20 | 1.83 | 5.7 (6.2) | 4% |
+| `echoed-threshold`, `harsh` | 20; 50 | 1.88; 4.19 | 5.3 (7.0); 7.3 (7.7) | 7%; 27% |
+
 ## Open
 
-Coordination is slower than a working quarantine. With 10 nodes and 20,000 transfers/s on `harsh`, `unreported-large` settles at a p99 of 7 s, above
-its test's 4 s. [demotion.patch](demotion.patch) lets each node demote producers whose blocks repeatedly reach the voters late. It lowered
-`false-reports-large` on `wan` from 4.0 to 2.6 on one seed. It is not applied: that test still fails on seed 2 (6.8 s), and `TestCoordinationEndsAfterAPause` fails with it.
+- `TestLateBranchReordersSecondsOfTransfers` fails: the attack reverses 160 entries, and the test expects at least 162.
+- `TestEveryCombinedAttackUsesItsTacticsAndIsSurvived` fails on some attacks' patterns of delivery. The evasive attacks lost their trigger, the reports.
+- Demotion, jitter, and the timing of acknowledgments and repairs have no unit test. No attack aims at demotion.
+- Latency with 100 signers or on TCP, and a mixed network with a node down throughout, were not measured.
