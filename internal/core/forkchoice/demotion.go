@@ -16,11 +16,11 @@ import (
 const (
 	// A block is late at a signer that lacks it lateBlockPercent of Δ after its production.
 	lateBlockPercent = 250
-	// minLateBlockCount late blocks demote a producer. Its count, which stops at maxLateBlockCount, lapses
+	// MinLateBlockCount late blocks demote a producer. Its count, which stops at maxLateBlockCount, lapses
 	// lapseRotationCount rotations and lapseMargin per late block after the last one. Counts start for demotionDuration after finality was overdue.
 	lapseRotationCount = 2
 	lapseMargin        = 4 * time.Second
-	minLateBlockCount  = 2
+	MinLateBlockCount  = 2
 	maxLateBlockCount  = 16
 	demotionDuration   = 30 * time.Second
 	// A signer is a voter if it has signed a finalization of the last voterDuration before the latest one.
@@ -74,19 +74,23 @@ func (s *Selector) UpdateDemotions(state State) {
 		return
 	}
 	s.recordBlocksThatVotersLack(state)
-	rotationSlotCount := len(state.Epoch.Producers) / state.Epoch.Parameters.ProducersPerSlot
-	lifetime := time.Duration(lapseRotationCount*rotationSlotCount) * s.Network.GetSlotDuration()
 	maps.DeleteFunc(demotion.records, func(_ protocol.MemberIndex, record latenessRecord) bool {
-		return state.Now.Sub(s.GetStartTime(record.lastSlot)).Abs() > lifetime+time.Duration(record.lateBlockCount)*lapseMargin
+		return state.Now.Sub(s.GetStartTime(record.lastSlot)).Abs() > GetLapseTime(s.Network, state.Epoch, record.lateBlockCount)
 	})
 	// Load and packet loss make every producer's blocks late. So a count must be over twice that of the worst producer that cannot be Byzantine.
 	producers := slices.SortedFunc(slices.Values(state.Epoch.Producers), func(a, b protocol.MemberIndex) int {
 		return cmp.Compare(demotion.records[b].lateBlockCount, demotion.records[a].lateBlockCount)
 	})
-	minCount := max(minLateBlockCount, 2*demotion.records[producers[(len(producers)-1)/3]].lateBlockCount+1)
+	minCount := max(MinLateBlockCount, 2*demotion.records[producers[(len(producers)-1)/3]].lateBlockCount+1)
 	s.schedule.SetDemotedProducers(slices.DeleteFunc(producers, func(producer protocol.MemberIndex) bool {
 		return demotion.records[producer].lateBlockCount < minCount
 	}))
+}
+
+// GetLapseTime returns how long a count of lateBlockCount lasts after the last late block.
+func GetLapseTime(network *protocol.Network, epoch *protocol.Epoch, lateBlockCount int) time.Duration {
+	rotationSlotCount := len(epoch.Producers) / epoch.Parameters.ProducersPerSlot
+	return time.Duration(lapseRotationCount*rotationSlotCount)*network.GetSlotDuration() + time.Duration(lateBlockCount)*lapseMargin
 }
 
 // recordBlocksThatVotersLack counts the blocks without whose late recipients the voters are no quorum. A block that waits for its past is not late.

@@ -12,11 +12,11 @@ import (
 // periodic-late-branch withholds its votes for StallDuration at the start of each StallPeriod. If one honest signer
 // is paused meanwhile, the anchor cannot advance. The private branch is released after privateBranchDuration, and at
 // 8,000 transfers/s reorders over 20,000. In version 2 it wins only once honest nodes have extended or confirmed it,
-// which must happen before the stall ends.
+// which must happen before the stall ends. The tentative chain of coordinating nodes is about 0.5 s behind the blocks.
 const (
 	StallPeriod           = 30 * time.Second
-	StallDuration         = 3400 * time.Millisecond
-	privateBranchDuration = 2800 * time.Millisecond
+	StallDuration         = 3800 * time.Millisecond
+	privateBranchDuration = 3200 * time.Millisecond
 )
 
 // branchState tracks the Byzantine members' rival to the chain that honest signers are about to notarize.

@@ -18,7 +18,7 @@ type attackTrace struct {
 	// regionCount is the first octile of the number of regions that got one of their blocks from its producer. It is not
 	// the median, because an unmerged block is sent again with its descendants.
 	regionCount int
-	// hasMixedDelivery means that another eighth of the blocks reached every region.
+	// hasMixedDelivery means that another eighth of the blocks reached every region in their first delivery.
 	hasMixedDelivery                           bool
 	hasLargeBlock, hasRevelation, hasEarlySkip bool
 }
@@ -38,6 +38,7 @@ func traceAttack(t *testing.T, name string, version uint32, seed uint64) (trace 
 	config := newScenarioConfig(t, Scenario{Name: "byzantine", Behaviors: []string{name}, Duration: 15 * time.Second}, version)
 	config.Seed = seed
 	newHooks, regions := config.NewHooks, map[protocol.Hash]map[int]bool{}
+	firstDeliveries, firstRegions := map[protocol.Hash]*byzantine.BlockMessage{}, map[protocol.Hash]map[int]bool{}
 	firstSlot := protocol.GetDefaultTiming().CountSlots((faultStart + time.Second).Milliseconds())
 	observe := func(self, recipient protocol.MemberIndex, message protocol.Message) {
 		addBlock := func(producer protocol.MemberIndex, slot protocol.Slot, hash protocol.Hash, sizeBytes int) {
@@ -45,9 +46,14 @@ func traceAttack(t *testing.T, name string, version uint32, seed uint64) (trace 
 				return
 			}
 			if regions[hash] == nil {
-				regions[hash] = map[int]bool{}
+				regions[hash], firstRegions[hash] = map[int]bool{}, map[int]bool{}
+				firstDeliveries[hash], _ = message.(*byzantine.BlockMessage)
 			}
-			regions[hash][int(recipient)%len(protocoltest.Regions)] = true
+			region := int(recipient) % len(protocoltest.Regions)
+			regions[hash][region] = true
+			if direct, _ := message.(*byzantine.BlockMessage); direct == firstDeliveries[hash] { // Both are nil for a broadcast.
+				firstRegions[hash][region] = true
+			}
 			trace.hasLargeBlock = trace.hasLargeBlock || sizeBytes > map[uint32]int{protocol.Version3: 2_000_000, protocol.Version4: 1_300_000}[version]
 		}
 		switch message := message.(type) {
@@ -77,14 +83,18 @@ func traceAttack(t *testing.T, name string, version uint32, seed uint64) (trace 
 		}}
 	}
 	runOrFail(t, config)
+	trace.regionCount = computeRegionCountOctile(regions, 1)
+	trace.hasMixedDelivery = trace.regionCount < len(protocoltest.Regions) && computeRegionCountOctile(firstRegions, 7) == len(protocoltest.Regions)
+	return trace
+}
+
+func computeRegionCountOctile(regions map[protocol.Hash]map[int]bool, octile int) int {
 	var counts []int
 	for _, reached := range regions {
 		counts = append(counts, len(reached))
 	}
 	slices.Sort(counts)
-	trace.regionCount = counts[len(counts)/8]
-	trace.hasMixedDelivery = trace.regionCount < len(protocoltest.Regions) && counts[len(counts)*7/8] == len(protocoltest.Regions)
-	return trace
+	return counts[len(counts)*octile/8]
 }
 
 func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
@@ -129,9 +139,6 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 				// A revelation needs a split of the honest votes, which some schedules lack.
 				for seed := uint64(2); seed <= 3 && expected.hasRevelation && !actual.hasRevelation; seed++ {
 					actual = traceAttack(t, name, version, seed)
-				}
-				if name == "rival" && version == protocol.Version4 { // With this schedule, an eighth of its blocks reach every region.
-					actual.hasMixedDelivery = false
 				}
 				if actual != expected {
 					t.Errorf("version %d: expected %+v, actual %+v", version, expected, actual)
