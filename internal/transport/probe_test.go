@@ -24,3 +24,16 @@ func TestPausedHandshakeSetsABoundedRoundTrip(t *testing.T) {
 	filter.addSample(sample{roundTrip: time.Hour})
 	require.Equal(t, maxRoundTripTime, filter.roundTrip)
 }
+
+func TestJitterIgnoresOneSlowProbe(t *testing.T) {
+	var filter sampleFilter
+	require.Zero(t, filter.computeJitter())
+	for _, step := range []struct{ roundTripMs, expectedMs time.Duration }{{100, 0}, {900, 0}, {130, 30}, {500, 400}, {90, 410}} {
+		filter.addSample(sample{roundTrip: step.roundTripMs * time.Millisecond})
+		require.Equal(t, step.expectedMs*time.Millisecond, filter.computeJitter())
+	}
+	for range len(filter.window) {
+		filter.addSample(sample{roundTrip: time.Second})
+	}
+	require.Zero(t, filter.computeJitter(), "a constant delay")
+}

@@ -17,6 +17,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 )
 
+const scriptedMember protocol.MemberIndex = 4
+
 // scriptedCore is the Core of member 4, a producer that is no signer. The test plays the four signers.
 type scriptedCore struct {
 	*consensus.Core
@@ -37,9 +39,13 @@ func newScriptedCore(t *testing.T) *scriptedCore {
 }
 
 func newScriptedCoreFromFixture(t *testing.T, fixture *protocoltest.Fixture) *scriptedCore {
-	const self = 4
+	return newScriptedCoreAt(t, fixture, 20)
+}
+
+func newScriptedCoreAt(t *testing.T, fixture *protocoltest.Fixture, startSlot protocol.Slot) *scriptedCore {
+	const self = scriptedMember
 	c := &scriptedCore{t: t, network: protocol.NewNetwork(fixture.Genesis), reference: chaintest.NewChain(t, fixture)}
-	c.now = c.network.GetSlotTime(20)
+	c.now = c.network.GetSlotTime(startSlot)
 	var err error
 	c.state, err = ledgertest.NewState(c.network, fixture.Balances)
 	c.requireNoError(err)

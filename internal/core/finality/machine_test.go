@@ -272,6 +272,33 @@ func TestAThirdCannotInflateTheDelayBound(t *testing.T) {
 	}
 }
 
+// jitteryPeers gives the members from 1 to jitteryCount a jitter.
+type jitteryPeers struct {
+	protocol.PeerView
+	jitteryCount protocol.MemberIndex
+	jitter       time.Duration
+}
+
+func (p jitteryPeers) GetJitter(member protocol.MemberIndex) time.Duration {
+	if member > p.jitteryCount {
+		return 0
+	}
+	return p.jitter
+}
+
+func TestDelayBoundIncludesTheBoundedMedianJitter(t *testing.T) {
+	const baseDelay = 50*time.Millisecond + processingDelay
+	d := newDriver(t, 10)
+	for _, step := range []struct {
+		jitteryCount     protocol.MemberIndex
+		jitter, expected time.Duration
+	}{{3, time.Hour, minDelayBound}, {9, 300 * time.Millisecond, baseDelay + 300*time.Millisecond}, {9, time.Hour, baseDelay + maxJitter}, {0, 0, minDelayBound}} {
+		d.config.Peers = jitteryPeers{d, step.jitteryCount, step.jitter}
+		d.advance(delayRefreshInterval)
+		expectEqual(t, "delay bound", step.expected, d.GetStatus().DelayBound)
+	}
+}
+
 func TestClockStepBackwardDelaysNoTimeout(t *testing.T) {
 	d := newDriver(t, 4)
 	d.advance(-10 * time.Minute)

@@ -36,8 +36,12 @@ func TestCoordinationEndsAfterAPause(t *testing.T) {
 	runSeedsOnHarsh(t, liveVersions, scenario, 3, func(t *testing.T, config Config) {
 		config.Faults = []Fault{finalityPause}
 		result := runOrFail(t, config)
-		require.Positive(t, result.Ordering.UncitedTipBlocks.Count, "blocks that skip the previous round, as they do while finality is overdue")
-		checkLatencyLimit(t, result, 990, faultStart+finalityPause.Duration+10*time.Second, 2500*time.Millisecond)
+		resumeTime := faultStart + finalityPause.Duration
+		for _, member := range listMemberRange(0, config.MemberCount) {
+			require.GreaterOrEqual(t, result.LastOverdueTimes[member], resumeTime, "member %d did not coordinate after the pause", member)
+			require.Less(t, result.LastOverdueTimes[member], resumeTime+10*time.Second, "member %d kept coordinating", member)
+		}
+		checkLatencyLimit(t, result, 990, resumeTime+10*time.Second, 2500*time.Millisecond)
 	})
 }
 

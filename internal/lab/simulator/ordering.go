@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
@@ -59,6 +60,12 @@ type tentativeRecord struct {
 
 // measureProgress follows each step of consensus.
 func (p *process) measureProgress(progress replica.Progress) {
+	if !p.isByzantine && p.core.GetSchedule().IsOverdue {
+		if p.result.LastOverdueTimes == nil {
+			p.result.LastOverdueTimes = map[protocol.MemberIndex]time.Duration{}
+		}
+		p.result.LastOverdueTimes[p.member] = p.elapsed
+	}
 	if !p.MeasuresOrdering || p.isByzantine {
 		return
 	}

@@ -1,0 +1,100 @@
+package forkchoice
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// recordLateBlocks counts a late block of each of producers in the slots from 1 to blockCount.
+func (f *fixture) recordLateBlocks(blockCount protocol.Slot, producers ...protocol.MemberIndex) {
+	for slot := range blockCount {
+		for _, producer := range producers {
+			f.RecordLateBlock(f.state.Now, protocol.Turn{Slot: 1 + slot, Producer: producer})
+		}
+	}
+}
+
+func (f *fixture) listDemotedProducers() []protocol.MemberIndex {
+	f.UpdateDemotions(f.state)
+	return slices.DeleteFunc(slices.Clone(f.state.Epoch.Producers), func(producer protocol.MemberIndex) bool { return !f.schedule.IsDemoted(producer) })
+}
+
+// newDemotingFixture returns a selector whose finality has just been overdue.
+func newDemotingFixture(t *testing.T) *fixture {
+	f := newCoordinatingFixture(t)
+	f.UpdateDemotions(f.state)
+	f.schedule.IsOverdue = false
+	return f
+}
+
+func TestLateBlocksDemoteOnlyAfterOverdueFinalityAndLapse(t *testing.T) {
+	f := newFixture(t)
+	f.state.Now = f.Network.GetSlotTime(1)
+	f.recordLateBlocks(MinLateBlockCount, 3)
+	require.Empty(t, f.listDemotedProducers(), "finality has not been overdue")
+
+	f = newDemotingFixture(t)
+	f.recordLateBlocks(1, 3, 3)
+	require.Empty(t, f.listDemotedProducers(), "one block counts once")
+	f.recordLateBlocks(MinLateBlockCount, 3)
+	f.state.Now = f.Network.GetSlotTime(MinLateBlockCount).Add(GetLapseTime(f.Network, f.state.Epoch, MinLateBlockCount))
+	require.Equal(t, []protocol.MemberIndex{3}, f.listDemotedProducers())
+	f.state.Now = f.state.Now.Add(time.Millisecond)
+	require.Empty(t, f.listDemotedProducers(), "the count has lapsed")
+}
+
+func TestAtMostAThirdOfTheProducersIsDemoted(t *testing.T) {
+	const byzantineCount = (signerCount - 1) / 3
+	f := newDemotingFixture(t)
+	producers := f.state.Epoch.Producers
+	f.recordLateBlocks(2, producers[:byzantineCount]...)
+	require.Equal(t, producers[:byzantineCount], f.listDemotedProducers())
+	f.recordLateBlocks(2, producers[byzantineCount])
+	require.Empty(t, f.listDemotedProducers(), "an honest producer is as late")
+	f.recordLateBlocks(5, producers[0])
+	require.Equal(t, producers[:1], f.listDemotedProducers(), "one producer is late over twice as often")
+}
+
+func TestBlockIsLateIfTheVotersThatHoldItAreNoQuorum(t *testing.T) {
+	const byzantineCount = (signerCount - 1) / 3
+	for name, testCase := range map[string]struct {
+		lackingCount, nonVoterCount protocol.MemberIndex
+		age                         time.Duration
+		expectedCount               int
+	}{
+		"a third denies it":                   {byzantineCount, 0, 3 * delayBound, 0},
+		"more lack it":                        {byzantineCount + 1, 0, 3 * delayBound, 1},
+		"it may be in transit":                {signerCount, 0, 2 * delayBound, 0},
+		"one of an exact quorum lacks it":     {byzantineCount + 1, byzantineCount, 3 * delayBound, 1},
+		"only signers that do not vote do so": {byzantineCount, byzantineCount, 3 * delayBound, 0},
+	} {
+		f := newDemotingFixture(t)
+		finalization := &protocol.Certificate{Statement: protocol.Statement{Checkpoint: protocol.Checkpoint{Slot: 100}}}
+		for _, signer := range f.state.Epoch.Signers[testCase.nonVoterCount:] {
+			finalization.Signatures = append(finalization.Signatures, protocol.VoteSignature{Signer: signer})
+		}
+		f.RecordFinalization(finalization)
+		block := f.addBlock(1, 0, 0, f.genesis)
+		f.state.Now = f.state.Now.Add(testCase.age)
+		f.addInventories(func(signer protocol.MemberIndex) bool { return signer >= testCase.lackingCount }, block)
+		f.UpdateDemotions(f.state)
+		require.Equal(t, testCase.expectedCount, f.demotion.records[block.Producer].lateBlockCount, name)
+	}
+}
+
+func TestDemotionAffectsVotesOnlyUntilFinalityIsOverdue(t *testing.T) {
+	f := newDemotingFixture(t)
+	first, second := f.addBlock(1, 0, 0, f.genesis), f.addBlock(1, 1, 0, f.genesis)
+	f.schedule.SetDemotedProducers([]protocol.MemberIndex{first.Producer})
+	f.expectReady("the first rank is demoted", second)
+	require.False(t, f.NewCitationCheck(f.state, 2)(first), "no inventory lists it")
+	f.addInventories(isAnySigner, first)
+	require.True(t, f.NewCitationCheck(f.state, 2)(first))
+	f.schedule.IsOverdue = true
+	f.expectReady("finality is overdue", first)
+}
