@@ -99,3 +99,17 @@ slow as the start: 17 blocks take 1.7 s. `TestSustainableLoadIsNeverRefused` has
 - Machines that sustain much less than the assumed capacity get their first refusal late: after 4.2 s in the model at 20,000/s, with a p99 of 5.5 s.
 - A node takes its own cores for the signers', until more than a third of the producers report a queue delay of 110 ms. With two-core senders and slow
   signers, 8 simulated seeds had their first refusal after 2.0 to 2.9 s and a p99 of 7.7 to 10.9 s. Without the reports it was 8.9 to 17.5 s.
+
+## A small member's random burst
+
+One simulated overload in 64 refused a transfer of a member that had no part in it. A trace showed ten transfers in 1.2 s, at a mean of 2.5 per second.
+That burst tripled the node's estimate of the network's load, started the overload there, lowered its share to an equal one, and filled its bucket.
+
+| Option, 64 seeds | Runs with such a refusal | Mean p99 | Transfers |
+|---|---|---|---|
+| Unchanged | 1 | 3.62 | 5,909 |
+| A member within its share starts with its whole credit | 1 | 3.67 | 5,920 |
+| The bucket always holds eight transfers, which also helps the sources | 0 | 4.12 | 5,732 |
+| The first eight operations of an overload are admitted, and charged (chosen) | 0 | 3.80 | 5,925 |
+
+The seeds include the one that showed the problem, and one case is too few to measure a rate.

@@ -20,6 +20,9 @@ const (
 	reservedGovernanceCount = 4
 	// maxAdmissionLead is how far the admitted load may run ahead of the member's fair share.
 	maxAdmissionLead = 1500 * time.Millisecond
+	// A member's first minSampleCount operations in an overload are admitted. Its rate is an average over half a second, so
+	// a small member's random burst can both start the overload at its node and fill its bucket.
+	minSampleCount = 8
 )
 
 // backlog sums unresolved records.
@@ -39,6 +42,7 @@ func (b *backlog) removeRecord(removed *record) {
 type leakyBucket struct {
 	leadSeconds, secondsPerCost float64
 	drainedAt                   time.Time
+	operationCount              int // Admitted in this overload.
 }
 
 func (b *leakyBucket) drainCost(now time.Time, allowance submission.Allowance) {
@@ -54,6 +58,15 @@ func (b *leakyBucket) drainCost(now time.Time, allowance submission.Allowance) {
 	b.secondsPerCost, b.drainedAt = 1/allowance.CostPerSecond, now
 }
 
+func (b *leakyBucket) chargeOperations(operationCount, sizeBytes int) {
+	b.leadSeconds += b.secondsPerCost * float64(submission.GetCost(operationCount, sizeBytes))
+	b.operationCount += operationCount
+}
+
+func (b *leakyBucket) isFull() bool {
+	return b.leadSeconds > maxAdmissionLead.Seconds() && b.operationCount >= minSampleCount
+}
+
 func (l *loadLimiter) checkCapacity(count, sizeBytes int) error {
 	maxCount := cmp.Or(l.config.MaxOperationCount, maxBacklogCount)
 	if len(l.table.records)+count > maxCount || l.table.backlog.sizeBytes+l.table.blocked.sizeBytes+sizeBytes > maxBacklogSizeBytes {
@@ -63,7 +76,7 @@ func (l *loadLimiter) checkCapacity(count, sizeBytes int) error {
 }
 
 func (l *loadLimiter) chargeAdmission(operationCount, sizeBytes int) {
-	l.admitted.leadSeconds += l.admitted.secondsPerCost * float64(submission.GetCost(operationCount, sizeBytes))
+	l.admitted.chargeOperations(operationCount, sizeBytes)
 	l.peak.ChargeOperations(operationCount, sizeBytes)
 }
 
@@ -71,7 +84,7 @@ func (l *loadLimiter) chargeAdmission(operationCount, sizeBytes int) {
 func (l *loadLimiter) checkFairShare() error {
 	now, allowance := l.config.GetTime(), l.router.getStatus().allowance
 	l.admitted.drainCost(now, allowance)
-	if l.admitted.leadSeconds > maxAdmissionLead.Seconds() {
+	if l.admitted.isFull() {
 		return fmt.Errorf("%w: the nodes are saturated, and this member exceeds its fair share", ErrOverloaded)
 	}
 	return l.checkPeakRate(now)

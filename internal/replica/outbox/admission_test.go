@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 )
 
 const harshRoundTripTime = 600 * time.Millisecond
@@ -59,4 +63,17 @@ func TestOverloadKeepsLatencyAndThroughput(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFirstOperationsOfAnOverloadAreAdmitted(t *testing.T) {
+	now := time.Unix(1, 0)
+	allowance := submission.Allowance{LimitedUntil: now.Add(time.Minute), CostPerSecond: 1000, AdmittedPerSecond: 2000}
+	var bucket leakyBucket
+	for range minSampleCount {
+		bucket.drainCost(now, allowance)
+		require.False(t, bucket.isFull())
+		bucket.chargeOperations(1, 500)
+	}
+	bucket.drainCost(now.Add((minSampleCount-1)*time.Second), allowance)
+	require.True(t, bucket.isFull(), "they count against the fair share")
 }
