@@ -11,7 +11,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Voting at every slot](slot-votes.md)
 - [Rounds, strides and ties](rounds.md)
 - [Keeping the votes on one chain](one-chain.md)
-- [Quarantine of late producers](quarantine.md)
+- [Quarantine of late producers](quarantine.md), superseded by [acknowledged citations](acknowledged-citations.md)
+- [The choice of a liveness design](liveness-choice.md), and the rejected [sync rounds](single-mode.md) and [header-first consensus](header-first.md)
 - [Review of the slot votes before version 2 is frozen](slot-votes-review.md)
 - [Vote dissemination](vote-dissemination.md)
 - [Signer restart](signer-restart.md)

@@ -28,9 +28,9 @@ func TestPausedHandshakeSetsABoundedRoundTrip(t *testing.T) {
 func TestJitterIgnoresOneSlowProbe(t *testing.T) {
 	var filter sampleFilter
 	require.Zero(t, filter.computeJitter())
-	for _, step := range []struct{ roundTripMs, expectedMs time.Duration }{{100, 0}, {900, 0}, {130, 30}, {500, 400}, {90, 410}} {
-		filter.addSample(sample{roundTrip: step.roundTripMs * time.Millisecond})
-		require.Equal(t, step.expectedMs*time.Millisecond, filter.computeJitter())
+	for _, step := range []struct{ roundTrip, expected time.Duration }{{100, 0}, {900, 0}, {130, 30}, {500, 400}, {90, 410}} {
+		filter.addSample(sample{roundTrip: step.roundTrip * time.Millisecond})
+		require.Equal(t, step.expected*time.Millisecond, filter.computeJitter())
 	}
 	for range len(filter.window) {
 		filter.addSample(sample{roundTrip: time.Second})
