@@ -124,6 +124,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Revoking a token at every node of a member](token-revocation.md)
 - [Tokens that expire, beside a release that ignores the expiry](token-expiry.md)
 - [An access log for which no payment waits](access-log.md)
+- [Payment and administration keys in a hardware module](external-signer.md)
 - [Counting the members that can still vote](lost-members.md)
 - [Ending what a stolen token or key has already requested](fences.md)
 - [Client failover](client-failover.md)

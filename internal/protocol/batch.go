@@ -37,7 +37,8 @@ type Batch struct {
 	// NeedsVersion4 reports whether the batch is invalid in an epoch before protocol version 4. Decoding sets it.
 	NeedsVersion4 bool
 
-	memos batchMemos
+	memos    batchMemos
+	deferred *deferredSignature
 }
 
 var errEmptyBatch = errors.New("a batch needs at least one operation")
@@ -96,10 +97,9 @@ func buildBatch(genesisHash Hash, key PublicKey, reference Reference, section []
 	return batch, nil
 }
 
-// SignBatch is BuildBatch with an in-memory key.
+// SignBatch is SignExtendedBatch for a batch without extensions.
 func SignBatch(genesisHash Hash, signer Signer, reference Reference, operations []Operation) (*Batch, error) {
-	return BuildBatch(genesisHash, signer.GetPublicKey(), reference, operations,
-		func(message []byte) (Signature, error) { return signer.Sign(message), nil })
+	return SignExtendedBatch(genesisHash, signer, reference, nil, operations)
 }
 
 // DecodeBatch decodes one batch that fills data.

@@ -79,6 +79,8 @@ const (
 	DomainNomination Domain = "lindqvist/nomination"
 	DomainSnapshot   Domain = "lindqvist/snapshot"
 	DomainBackup     Domain = "lindqvist/backup"
+	// DomainProbe tests an ExternalSigner. Nothing accepts its signatures.
+	DomainProbe Domain = "lindqvist/probe"
 )
 
 // BuildSignedMessage returns the bytes to sign: domain, a zero byte, genesisHash, then content.

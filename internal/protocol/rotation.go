@@ -1,5 +1,11 @@
 package protocol
 
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
 // KeySet holds a member's private keys of one purpose across rotations. As a Signer it uses its
 // first key; SelectSigner returns the one that an epoch lists.
 type KeySet struct {
@@ -23,6 +29,14 @@ func CombineSigners(first Signer, others ...Signer) *KeySet {
 		set.signers[signer.GetPublicKey()] = signer
 	}
 	return set
+}
+
+// ExtendKeySet returns the set of the keys of signer, which may be a KeySet or nil, and of others, which is not empty.
+func ExtendKeySet(signer Signer, others ...Signer) *KeySet {
+	if set, isSet := signer.(*KeySet); isSet {
+		return CombineSigners(set.Signer, slices.Concat(slices.Collect(maps.Values(set.signers)), others)...)
+	}
+	return CombineSigners(cmp.Or(signer, others[0]), others...)
 }
 
 // SelectSigner returns the signer for one of keys if signer is a KeySet that holds one, and otherwise signer.

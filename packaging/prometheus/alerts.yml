@@ -98,6 +98,12 @@ groups:
         annotations:
           summary: The API certificate expires within 7 days.
           description: Replace its two files. The node loads them without a restart.
+      - alert: LindqvistPaymentSignerUnavailable
+        expr: max_over_time(lindqvist_external_signer_unavailable[1m]) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node refuses payments, because the signer of its payment key is slow, absent or wrong.
+          description: Run "lindqvist status", which names the cause, and "systemctl status lindqvist-signer".
       - alert: LindqvistLogRecordsDropped
         expr: increase(lindqvist_log_dropped_records_total[10m]) > 0
         labels: {severity: warning}

@@ -192,3 +192,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="LindqvistGovernanceAtRisk"}', value: 1}
           - {labels: '{alertname="LindqvistProposalLacksVote"}', value: 1}
+  - name: an external signer that fails intermittently
+    interval: 15s
+    input_series:
+      - {series: lindqvist_external_signer_unavailable, values: 0x20 1 0 1 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="LindqvistPaymentSignerUnavailable"}', value: 1}

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -36,15 +37,21 @@ func (k provenKey) buildContent(memberName string) []byte {
 	return []byte(memberName + "\x00" + k.purpose)
 }
 
-// AddProofs sets the proof of each key of u whose private key is among signers.
+// AddProofs is RequestProofs for keys in memory, which cannot fail.
 func (u *Update) AddProofs(genesisHash protocol.Hash, memberName string, signers ...protocol.Signer) {
+	_ = u.RequestProofs(context.Background(), genesisHash, memberName, signers...)
+}
+
+// RequestProofs sets the proof of each key of u whose private key is among signers.
+func (u *Update) RequestProofs(ctx context.Context, genesisHash protocol.Hash, memberName string, signers ...protocol.Signer) (err error) {
 	for _, proven := range u.listProvenKeys() {
 		for _, signer := range signers {
-			if signer.GetPublicKey() == proven.key {
-				*proven.proof = signer.Sign(protocol.BuildSignedMessage(domainKeyProof, genesisHash, proven.buildContent(memberName)))
+			if signer.GetPublicKey() == proven.key && err == nil {
+				*proven.proof, err = protocol.RequestSignature(ctx, signer, protocol.BuildSignedMessage(domainKeyProof, genesisHash, proven.buildContent(memberName)))
 			}
 		}
 	}
+	return err
 }
 
 func (u *Update) verifyProofs(network *protocol.Network, memberName string) error {

@@ -362,8 +362,7 @@ func (r *Router) signBatch(operations []protocol.Operation, extensions protocol.
 	if r.config.SelectReference != nil {
 		reference = r.config.SelectReference(r.final)
 	}
-	batch, err := protocol.BuildExtendedBatch(r.config.Network.GenesisHash, r.signer.GetPublicKey(), reference, extensions, operations,
-		func(message []byte) (protocol.Signature, error) { return r.signer.Sign(message), nil })
+	batch, err := protocol.SignExtendedBatch(r.config.Network.GenesisHash, r.signer, reference, extensions, operations)
 	if err != nil {
 		panic(fmt.Errorf("the router received operations that cannot be encoded as one batch: %w", err))
 	}

@@ -65,6 +65,7 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.StringVar(&options.SubmitMode, "submit", "", "`MODE`: single, bulk, or client for the Go client's coalescing (default: bulk above 12,000 transfers/s)")
 	flags.StringVar(&spec.Directory, "data-dir", "", "keep the nodes' files in `DIR` (default: a temporary directory)")
 	flags.StringVar(&spec.LogDirectory, "log-dir", "", "write the nodes' logs to `DIR` (default: each member's directory)")
+	flags.DurationVar(&spec.SignerDelay, "signer-delay", 0, "give each node an external signer of its payment key that takes this long per signature")
 	flags.BoolVar(&spec.ServesProfiles, "pprof", false, "serve pprof from each node, at the URL in its member's "+profileURLFileName)
 	flags.DurationVar(&options.Slots.SlotDuration, "slot", 0, "slot length in genesis (default 200ms, or the scenario's)")
 	flags.IntVar(&options.Slots.ProducersPerSlot, "producers-per-slot", 0, "producers per slot in genesis (default 2, or the scenario's)")

@@ -30,10 +30,16 @@ const (
 // NewNodeCommand returns the command that runs one node under emulated conditions.
 func NewNodeCommand() *cobra.Command {
 	var conditionsPath string
+	var signerDelay time.Duration
 	var servesProfiles, ignoresStalls bool
 	command := operatorcommands.NewNodeCommand(func(command *cobra.Command, configPath string, config *node.Config) error {
 		if servesProfiles {
 			if err := serveProfiles(filepath.Join(filepath.Dir(configPath), profileURLFileName)); err != nil {
+				return err
+			}
+		}
+		if signerDelay > 0 && config.Keys.Payment != nil {
+			if err := movePaymentKeyToAgent(command.Context(), &config.Keys, filepath.Dir(configPath), signerDelay); err != nil {
 				return err
 			}
 		}
@@ -61,6 +67,7 @@ func NewNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&conditionsPath, "conditions", "", "the cluster's conditions.json `FILE`")
 	command.Flags().BoolVar(&servesProfiles, "pprof", false, "serve pprof on a loopback port, and write its URL to "+profileURLFileName+" beside the configuration")
 	command.Flags().BoolVar(&ignoresStalls, "ignore-stalls", false, "keep accepting transfers and filling blocks while finality is stalled")
+	command.Flags().DurationVar(&signerDelay, "signer-delay", 0, "sign payments through an SSH agent that takes this long per signature")
 	usage.RequireFlags(command, "conditions")
 	return command
 }

@@ -63,6 +63,8 @@ type Spec struct {
 	Faults        []Fault
 	// ServesProfiles starts each node with --pprof.
 	ServesProfiles bool
+	// SignerDelay, unless zero, is the --signer-delay of each node.
+	SignerDelay time.Duration
 	// ReportExit is that of devnet.Options.
 	ReportExit func(error)
 }
@@ -95,6 +97,9 @@ func (s *Spec) buildOptions() devnet.Options {
 			}
 			if s.ServesProfiles {
 				arguments = append(arguments, "--pprof")
+			}
+			if s.SignerDelay > 0 {
+				arguments = append(arguments, "--signer-delay", s.SignerDelay.String())
 			}
 			return arguments
 		},

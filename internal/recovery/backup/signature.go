@@ -2,11 +2,13 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -16,6 +18,8 @@ const (
 	SignatureFileName = "SIGNATURES"
 	// maxSignatureFileSizeBytes holds the signatures of over 4,000 keys.
 	maxSignatureFileSizeBytes = 1 << 20
+	// signingTimeout bounds the wait for external signers.
+	signingTimeout = 10 * time.Second
 )
 
 type keySignature struct {
@@ -31,8 +35,13 @@ func buildSignedMessage(checksums []byte) []byte {
 
 func signChecksums(signers []protocol.Signer, checksums []byte) (*bytes.Reader, error) {
 	message, signatures := buildSignedMessage(checksums), make([]keySignature, len(signers))
+	ctx, cancel := context.WithTimeout(context.Background(), signingTimeout)
+	defer cancel()
 	for index, signer := range signers {
-		signature := signer.Sign(message)
+		signature, err := protocol.RequestSignature(ctx, signer, message)
+		if err != nil {
+			return nil, err
+		}
 		signatures[index] = keySignature{signer.GetPublicKey(), signature[:]}
 	}
 	content, err := json.Marshal(signatures)

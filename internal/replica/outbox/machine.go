@@ -49,6 +49,8 @@ type Settings struct {
 	IsSecondary bool
 	// PaymentSigner is nil on a node that accepts only client-signed batches.
 	PaymentSigner protocol.Signer
+	// CheckSigner, unless nil, fails while the external signer of key cannot sign in time. It must not call the machine.
+	CheckSigner func(key protocol.PublicKey) error
 	// IdentitySigner signs the token revocations of such a node, and of one whose payment key is revoked or replaced.
 	IdentitySigner protocol.Signer
 	Keyring        *memo.Keyring

@@ -9,6 +9,9 @@ import (
 // ErrMissingPaymentKey is the ErrUndetermined of a node that lacks a key with which another node of its member may pay.
 var ErrMissingPaymentKey = fmt.Errorf("%w: this node lacks the registered payment key; repeat the request at another node of the member", ErrUndetermined)
 
+// ErrSignerUnavailable is the ErrUndetermined of a node whose external signer is slow, absent or wrong.
+var ErrSignerUnavailable = fmt.Errorf("%w: the signer of this node's payment key is unavailable; repeat the request later or at another node of the member", ErrUndetermined)
+
 // CanMemberPay reports whether member is active and has a payment key that is not revoked.
 func CanMemberPay(configuration *protocol.Configuration, member protocol.MemberIndex) bool {
 	return configuration.IsActive(member) && configuration.Members[member].Keys.Payment != protocol.PublicKey{}

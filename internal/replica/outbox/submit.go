@@ -215,7 +215,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	return Result{State: State{Operation: operation.GetAttempt()}, record: added, submitted: operation}
 }
 
-// checkAuthority returns an ErrUnauthorized unless the node can sign an operation of kind.
+// checkAuthority returns an ErrUnauthorized unless the node can sign an operation of kind, or an ErrUndetermined if that may change.
 func (v *ledgerView) checkAuthority(kind protocol.OperationKind) error {
 	if v.config.PaymentSigner == nil && !kind.IsSignableByNode() {
 		return ErrNoPaymentKey
@@ -225,6 +225,10 @@ func (v *ledgerView) checkAuthority(kind protocol.OperationKind) error {
 			return err
 		}
 		return fmt.Errorf("%w: this node's payment key cannot sign an operation of type %s in epoch %d", ErrUnauthorized, kind, v.final.Configuration.Number)
+	}
+	// An operation that only prevents payments waits for the signer together with them.
+	if v.config.CheckSigner != nil && !kind.IsValidAfterExpiry() && v.config.CheckSigner(v.getSigningKey()) != nil {
+		return ErrSignerUnavailable
 	}
 	return nil
 }

@@ -10,9 +10,9 @@ import (
 
 var errMissingMemoKey = errors.New("this node lacks the registered memo key, so it cannot decrypt new memos")
 
-// listPaymentFaults returns the failures of disks and of the network that keep a current node from paying.
+// listPaymentFaults returns the failures of disks, the external signer and the network that keep a current node from paying.
 func (s *server) listPaymentFaults() (faults []error) {
-	for _, err := range []error{s.Submissions.CheckWrites(), s.Tokens.CheckWrites(), s.Submissions.CheckDelivery()} {
+	for _, err := range []error{s.Submissions.CheckWrites(), s.Tokens.CheckWrites(), s.Submissions.CheckSigner(), s.Submissions.CheckDelivery()} {
 		if err != nil {
 			faults = append(faults, err)
 		}
@@ -26,7 +26,7 @@ func (s *server) checkCanPay() error {
 	head := s.Store.GetHead()
 	var cause error
 	if len(s.listPaymentFaults()) > 0 { // /readyz needs no token, and a fault can name files.
-		cause = errors.New("its disk or its network fails; see the warnings in its status")
+		cause = errors.New("its disk, its external signer or its network fails; see the warnings in its status")
 	} else if len(head.Configuration.ListIdentityKeys(s.Self)) > 1 {
 		if s.Keyring.LacksNewestKey() {
 			cause = errMissingMemoKey

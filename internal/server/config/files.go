@@ -48,19 +48,32 @@ func CheckAbsent(paths ...string) error {
 
 // readPrivateFile reads a secret that only its owner can access, or that has secretMountMode.
 func readPrivateFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	data, mode, err := readLimitedFile(path)
 	if err != nil {
 		return nil, err
+	}
+	return data, checkPrivateMode(path, mode)
+}
+
+func readLimitedFile(path string) ([]byte, fs.FileMode, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != secretMountMode && !info.IsDir() {
-		return nil, fmt.Errorf("%s has mode %04o, which gives other users access; mount it with mode %04o, or run: chmod 600 %[1]s", path, mode, secretMountMode)
+	data, err := io.ReadAll(io.LimitReader(file, maxPrivateFileSizeBytes))
+	return data, info.Mode().Perm(), err
+}
+
+func checkPrivateMode(path string, mode fs.FileMode) error {
+	if mode&0o077 != 0 && mode != secretMountMode {
+		return fmt.Errorf("%s has mode %04o, which gives other users access; mount it with mode %04o, or run: chmod 600 %[1]s", path, mode, secretMountMode)
 	}
-	return io.ReadAll(io.LimitReader(file, maxPrivateFileSizeBytes))
+	return nil
 }
 
 // GenerateToken returns a random API token.

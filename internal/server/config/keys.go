@@ -90,13 +90,18 @@ func GetKeyPath(directory string, purpose Purpose) string {
 
 // WriteKeys creates one file per purpose in directory, or none if one of them exists.
 func WriteKeys(directory string, keys PrivateKeys) error {
+	return ExternalKeys(nil).WriteKeys(directory, keys)
+}
+
+// WriteKeys is the function WriteKeys with the references to e instead of their private keys.
+func (e ExternalKeys) WriteKeys(directory string, keys PrivateKeys) error {
 	for _, purpose := range Purposes {
 		if err := CheckAbsent(GetKeyPath(directory, purpose)); err != nil {
 			return err
 		}
 	}
 	for _, purpose := range Purposes {
-		if err := WriteKey(GetKeyPath(directory, purpose), purpose, keys[purpose]); err != nil {
+		if err := e.WriteKey(GetKeyPath(directory, purpose), keys, purpose); err != nil {
 			return err
 		}
 	}
@@ -118,7 +123,15 @@ func WriteKey(path string, purpose Purpose, seed [32]byte) error {
 
 // ReadSigningKey returns the seed of the Ed25519 key in a private file.
 func ReadSigningKey(path string) ([32]byte, error) {
-	key, err := readKey[ed25519.PrivateKey](path, "Ed25519")
+	data, err := readPrivateFile(path)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return parseSigningKey(path, data)
+}
+
+func parseSigningKey(path string, data []byte) ([32]byte, error) {
+	key, err := parseKey[ed25519.PrivateKey](path, data, "Ed25519")
 	if err != nil {
 		return [32]byte{}, err
 	}
@@ -127,18 +140,18 @@ func ReadSigningKey(path string) ([32]byte, error) {
 
 // ReadMemoKey returns the X25519 key in a private file.
 func ReadMemoKey(path string) ([32]byte, error) {
-	key, err := readKey[*ecdh.PrivateKey](path, "X25519")
+	data, err := readPrivateFile(path)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	key, err := parseKey[*ecdh.PrivateKey](path, data, "X25519")
 	if err != nil {
 		return [32]byte{}, err
 	}
 	return [32]byte(key.Bytes()), nil
 }
 
-func readKey[Key any](path, algorithm string) (key Key, err error) {
-	data, err := readPrivateFile(path)
-	if err != nil {
-		return key, err
-	}
+func parseKey[Key any](path string, data []byte, algorithm string) (key Key, _ error) {
 	if block, _ := pem.Decode(data); block != nil && block.Type == keyBlockType {
 		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, hasAlgorithm := parsed.(Key); hasAlgorithm {

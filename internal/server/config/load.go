@@ -121,7 +121,7 @@ func (r *resolver) readKeys(f *File) node.Keys {
 		Consensus: readFileAtKey(r, "keys.consensus_file", f.Keys.ConsensusFile, ReadSigningKey),
 	}
 	if f.Keys.PaymentFile != "" {
-		keys.Payment = new(readFileAtKey(r, "keys.payment_file", f.Keys.PaymentFile, ReadSigningKey))
+		keys.Payment = readFileAtKey(r, "keys.payment_file", f.Keys.PaymentFile, func(path string) (*[32]byte, error) { return addPaymentKey(&keys, path) })
 	}
 	if len(f.Keys.MemoFiles) == 0 {
 		r.recordError("keys.memo_files", errors.New("at least one path is required"))
@@ -130,6 +130,9 @@ func (r *resolver) readKeys(f *File) node.Keys {
 		keys.Memo = append(keys.Memo, readFileAtKey(r, "keys.memo_files", path, ReadMemoKey))
 	}
 	r.addRotatedKeys(f, &keys)
+	if f.Keys.PaymentFile == "" { // The node then uses no rotated payment key either.
+		keys.ExternalPayment = nil
+	}
 	return keys
 }
 

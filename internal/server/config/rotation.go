@@ -42,6 +42,13 @@ func (r *resolver) addRotatedKeys(f *File, keys *node.Keys) {
 			r.recordError(configKey, fmt.Errorf("%s: the name must start with identity, consensus, payment or memo", path))
 			continue
 		}
+		if Purpose(prefix) == PurposePayment {
+			seed, err := addPaymentKey(keys, path)
+			if r.recordError(configKey, err); seed != nil {
+				*destination = append(*destination, *seed)
+			}
+			continue
+		}
 		if Purpose(prefix) == PurposeMemo {
 			read = ReadMemoKey
 		}

@@ -42,9 +42,13 @@ func isReservedName(name string) bool {
 }
 
 func (n *node) captureImage() (*backup.Image, error) {
+	signers, err := n.selectBackupSigners()
+	if err != nil {
+		return nil, err
+	}
 	image, err := n.fileSystem.CaptureImage(n.DataDirectory, isExcludedFromBackup)
 	if err == nil {
-		image.Signers = n.Keys.ListBackupSigners()
+		image.Signers = signers
 	}
 	return image, err
 }

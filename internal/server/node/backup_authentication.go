@@ -5,28 +5,42 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-func listSigners(seed [32]byte, rotatedSeeds [][32]byte) []protocol.Signer {
-	signers := []protocol.Signer{protocol.NewSigner(seed)}
-	for _, rotatedSeed := range rotatedSeeds {
-		signers = append(signers, protocol.NewSigner(rotatedSeed))
+func listSigners(seeds ...[][32]byte) (signers []protocol.Signer) {
+	for _, seed := range slices.Concat(seeds...) {
+		signers = append(signers, protocol.NewSigner(seed))
 	}
 	return signers
 }
 
 // listBackupKeyGroups returns the keys that sign a backup, by purpose. The first group has the highest authority.
 func (k *Keys) listBackupKeyGroups() [][]protocol.Signer {
-	groups := [][]protocol.Signer{listSigners(k.Identity, k.Rotated.Identity), listSigners(k.Consensus, k.Rotated.Consensus)}
-	if k.Payment != nil {
-		return slices.Insert(groups, 0, listSigners(*k.Payment, k.Rotated.Payment))
+	groups := [][]protocol.Signer{listSigners([][32]byte{k.Identity}, k.Rotated.Identity), listSigners([][32]byte{k.Consensus}, k.Rotated.Consensus)}
+	if !k.hasPaymentKey() {
+		return groups
 	}
-	return groups
+	paymentSigners := listSigners(k.listPaymentSeeds())
+	for _, signer := range k.ExternalPayment {
+		paymentSigners = append(paymentSigners, signer)
+	}
+	return slices.Insert(groups, 0, paymentSigners)
 }
 
-// ListBackupSigners returns the keys that sign a backup.
+// ListBackupSigners returns every signing key of the node, each of which signs a backup.
 func (k *Keys) ListBackupSigners() []protocol.Signer {
 	return slices.Concat(k.listBackupKeyGroups()...)
+}
+
+// selectBackupSigners omits the unregistered payment keys that their external signer has lost, provided that one payment key remains.
+func (n *node) selectBackupSigners() ([]protocol.Signer, error) {
+	groups := n.Keys.listBackupKeyGroups()
+	groups[0] = slices.DeleteFunc(groups[0], func(signer protocol.Signer) bool { return n.submissions.CheckKey(signer.GetPublicKey()) != nil })
+	if len(groups[0]) == 0 || n.submissions.CheckSigner() != nil {
+		return nil, outbox.ErrSignerUnavailable
+	}
+	return slices.Concat(groups...), nil
 }
 
 // isBackupAuthentic reports whether the node may sign what the outbox of a backup holds. That takes one of its payment

@@ -68,10 +68,12 @@ type Config struct {
 // Keys holds the private keys that a node uses. The administration key is never among them.
 type Keys struct {
 	Identity, Consensus [32]byte
-	// Payment is nil if only the member's clients sign batches.
+	// Payment is nil and ExternalPayment is empty if only the member's clients sign batches.
 	Payment *[32]byte
-	Memo    [][32]byte
-	Rotated RotatedKeys
+	// ExternalPayment holds the payment keys of external signers, including the rotated ones.
+	ExternalPayment []protocol.ExternalSigner
+	Memo            [][32]byte
+	Rotated         RotatedKeys
 }
 
 // Hooks let the lab interpose on a node. A production node has none.

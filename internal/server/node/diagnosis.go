@@ -113,7 +113,7 @@ func listMembershipProblems(member *protocol.Member, keys *Keys) (problems []str
 	loadedKeys, memoKey := keys.listPublicKeys(), member.Keys.Memo[len(member.Keys.Memo)-1]
 	if member.Keys.Payment == (protocol.PublicKey{}) {
 		problems = append(problems, "the payment key is revoked, so this member cannot pay until 'lindqvist governance update' sets a new one")
-	} else if keys.Payment != nil && !slices.Contains(loadedKeys, member.Keys.Payment.String()) {
+	} else if keys.hasPaymentKey() && !slices.Contains(loadedKeys, member.Keys.Payment.String()) {
 		problems = append(problems, fmt.Sprintf("the node lacks the registered payment key %s, so it cannot sign transfers", member.Keys.Payment))
 	}
 	if !slices.Contains(loadedKeys, memoKey.String()) {

@@ -81,7 +81,12 @@ func (n *node) isAvailable(member protocol.MemberIndex, protocolVersion uint32) 
 
 // describeGovernanceNode tells an administrator whether a rotation or a signer's role is safe for this node.
 func (n *node) describeGovernanceNode() client.GovernanceNode {
-	description := client.GovernanceNode{Keys: n.Keys.listPublicKeys(), HasPaymentKey: n.Keys.Payment != nil, SigningProblem: n.findSigningProblem()}
+	description := client.GovernanceNode{Keys: n.Keys.listPublicKeys(), HasPaymentKey: n.Keys.hasPaymentKey(), SigningProblem: n.findSigningProblem()}
+	for _, signer := range n.Keys.ExternalPayment {
+		if key := signer.GetPublicKey(); n.submissions.CheckKey(key) != nil {
+			description.Keys = slices.DeleteFunc(description.Keys, func(listed string) bool { return listed == key.String() })
+		}
+	}
 	if n.isSecondary() {
 		description.Secondary = n.network.GetPeerEpoch().GetMemberName(n.self)
 		description.PromotionProblem, description.SigningProblem = description.SigningProblem, "it is a secondary node, and only the member's primary signs"
@@ -91,8 +96,8 @@ func (n *node) describeGovernanceNode() client.GovernanceNode {
 
 // listPublicKeys returns the public half of every loaded key, in hexadecimal.
 func (k *Keys) listPublicKeys() (publicKeys []string) {
-	for _, seed := range k.listSigningSeeds() {
-		publicKeys = append(publicKeys, protocol.NewSigner(seed).GetPublicKey().String())
+	for _, signer := range k.ListBackupSigners() {
+		publicKeys = append(publicKeys, signer.GetPublicKey().String())
 	}
 	for _, seed := range k.Memo {
 		if key, err := ecdh.X25519().NewPrivateKey(seed[:]); err == nil {

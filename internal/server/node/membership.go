@@ -85,19 +85,24 @@ func (k *Keys) newConsensusSigner() protocol.Signer {
 	return protocol.NewKeySet(k.Consensus, k.Rotated.Consensus...)
 }
 
-// newPaymentSigner returns nil if only the member's clients sign.
-func (k *Keys) newPaymentSigner() protocol.Signer {
-	if k.Payment == nil {
-		return nil
+func (k *Keys) hasPaymentKey() bool { return k.Payment != nil || len(k.ExternalPayment) > 0 }
+
+// listPaymentSeeds returns the payment keys in the node's memory.
+func (k *Keys) listPaymentSeeds() [][32]byte {
+	switch {
+	case k.Payment != nil:
+		return append([][32]byte{*k.Payment}, k.Rotated.Payment...)
+	case k.hasPaymentKey():
+		return k.Rotated.Payment
 	}
-	return protocol.NewKeySet(*k.Payment, k.Rotated.Payment...)
+	return nil
 }
 
-// listSigningSeeds returns every Ed25519 key that the node uses.
-func (k *Keys) listSigningSeeds() [][32]byte {
-	seeds := slices.Concat([][32]byte{k.Identity, k.Consensus}, k.Rotated.Identity, k.Rotated.Consensus)
-	if k.Payment != nil {
-		seeds = append(append(seeds, *k.Payment), k.Rotated.Payment...)
+// newPaymentSigner returns the set of listPaymentSeeds, or nil if that is empty.
+func (k *Keys) newPaymentSigner() protocol.Signer {
+	seeds := k.listPaymentSeeds()
+	if len(seeds) == 0 {
+		return nil
 	}
-	return seeds
+	return protocol.NewKeySet(seeds[0], seeds[1:]...)
 }

@@ -273,7 +273,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			IgnoresStalls:  n.IgnoresStalls,
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendOutboxEnvelope, ListOtherNodes: n.listTokenPeers, Logger: n.Logger,
-		BeforeWrite: func() { n.apiHandler.Load().SyncLog() },
+		BeforeWrite: func() { n.apiHandler.Load().SyncLog() }, ExternalSigners: n.Keys.ExternalPayment,
 	}); err != nil {
 		return nil, err
 	}

@@ -26,7 +26,9 @@ func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.Count
 		return protocol.CounterLeg{}, err
 	}
 	message := protocol.BuildSignedMessage(protocol.DomainExchange, s.config.Network.GenesisHash, protocol.GetExchangeTerms(&exchange, &leg))
-	leg.Signature = protocol.SelectSigner(s.config.PaymentSigner, leg.Key).Sign(message)
+	if leg.Signature, err = protocol.RequestSignature(s.signing.ctx, protocol.SelectSigner(s.config.PaymentSigner, leg.Key), message); err != nil {
+		return protocol.CounterLeg{}, outbox.ErrSignerUnavailable // The status has the cause.
+	}
 	exchange.Memo, exchange.Payload = nil, leg.AppendTo(nil) // The memo is plaintext in protocol version 1.
 	if err := s.recordOffer(&exchange, requestID, authorize); err != nil {
 		return protocol.CounterLeg{}, err

@@ -2,10 +2,10 @@ package outboxservice
 
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
-// TakeHandoffBatches is outbox.Machine.TakeHandoffBatches.
+// TakeHandoffBatches is outbox.Machine.TakeHandoffBatches. The batches that an external signer fails to sign wait for their next handoff.
 func (s *Service) TakeHandoffBatches(isReplaced bool) (batches []*protocol.Batch, err error) {
 	s.runStep(func() { batches, err = s.machine.TakeHandoffBatches(isReplaced) })
-	return batches, err
+	return s.signBatches(batches), err
 }
 
 // CountPending is outbox.Machine.CountPending.

@@ -51,11 +51,17 @@ func (s *Service) runRouter() error {
 		}
 		for _, envelope := range s.router.Advance(s.config.GetTime()) {
 			s.monitor.recordEnvelope(envelope)
-			s.config.Send(envelope)
-			if message, hasBatches := envelope.Message.(*submission.BatchMessage); hasBatches {
-				s.delivery.recordSend(s.config.GetTime(), s.config.Self, message.Batches)
-				offerEvent(s, s.sentBatches, message.Batches)
+			message, hasBatches := envelope.Message.(*submission.BatchMessage)
+			if !hasBatches {
+				s.config.Send(envelope)
+				continue
 			}
+			s.sendBatches(envelope, message)
+			s.delivery.recordSend(s.config.GetTime(), s.config.Self, message.Batches)
+			if s.CheckSigner() != nil { // The path to the producers is not at fault.
+				s.delivery.recordDelivery()
+			}
+			offerEvent(s, s.sentBatches, message.Batches)
 		}
 		if deadline := s.router.GetDeadline(); !deadline.IsZero() {
 			timer.Reset(deadline.Sub(s.config.GetTime()))

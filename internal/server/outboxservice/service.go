@@ -68,6 +68,8 @@ type Config struct {
 	Directory string
 	FS        vfs.FS
 	Store     Store
+	// ExternalSigners are payment keys besides those of PaymentSigner, which may be nil.
+	ExternalSigners []protocol.ExternalSigner
 	// IsInitialized states that an absent or empty Directory is that of a new node, and was not lost.
 	IsInitialized bool
 	// Send must not block for long. The recipients may include Self.
@@ -87,6 +89,7 @@ type Service struct {
 	monitor       *paymentMonitor
 	logWrites     writemonitor.Monitor
 	delivery      deliveryMonitor
+	signing       externalSigning
 
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
@@ -137,6 +140,7 @@ func Open(config Config) (*Service, error) {
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
 	}
+	s.openExternalSigning()
 	s.monitor, s.receivedMessages = newPaymentMonitor(&s.config), make(chan []receivedMessage, 1)
 	var err error
 	if s.lostOffersTimeMs, err = readLostOffersTime(&config); err != nil {
@@ -152,7 +156,7 @@ func Open(config Config) (*Service, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.machine, s.router, err = outbox.New(outbox.Config{
-		Settings: config.Settings, Store: summaryStore{config.Store}, Expiries: s.expiries, Observer: s.monitor, RunWrite: s.runUnlocked,
+		Settings: s.config.Settings, Store: summaryStore{config.Store}, Expiries: s.expiries, Observer: s.monitor, RunWrite: s.runUnlocked,
 	}, s.scanLog)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the outbox from %s: %w", logDirectory, err), s.closeFiles())
@@ -181,7 +185,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.timer.Stop()
 	s.advanceMachine()
 	var group errgroup.Group
-	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups, s.runConfirmer} {
+	for _, run := range []func() error{s.runWriter, s.runRouter, s.runResolver, s.runWakeups, s.runConfirmer, s.runSigning} {
 		group.Go(func() error {
 			if err := run(); err != nil {
 				s.stopService(err)
@@ -194,6 +198,7 @@ func (s *Service) Run(ctx context.Context) error {
 		s.stopService(errStopped)
 	case <-s.stopped:
 	}
+	s.signing.cancel()
 	_ = group.Wait() // The first failure is in s.err.
 	if errors.Is(s.err, errStopped) {
 		return s.closeFiles()

@@ -91,6 +91,11 @@ func (s *State) FindAdministrator(key protocol.PublicKey) (protocol.MemberIndex,
 // SignAction returns the batch of one action under a new ID. It stays valid for the maximum lifetime
 // after the state's checkpoint, which leaves time to carry it to a node.
 func (s *State) SignAction(key protocol.Signer, action governance.Action) (client.SignedBatch, error) {
+	return s.RequestSignedAction(context.Background(), key, action)
+}
+
+// RequestSignedAction is SignAction with a ctx that ends the wait for an external signer.
+func (s *State) RequestSignedAction(ctx context.Context, key protocol.Signer, action governance.Action) (client.SignedBatch, error) {
 	member, err := s.FindAdministrator(key.GetPublicKey())
 	if err != nil {
 		return client.SignedBatch{}, err
@@ -100,6 +105,9 @@ func (s *State) SignAction(key protocol.Signer, action governance.Action) (clien
 	}
 	operation := action.BuildOperation(member, protocol.SetIDTime(uuid.New(), s.Checkpoint.Time.UnixMilli()), s.Checkpoint.Time.UnixMilli()+s.MaxLifetimeMs)
 	batch, err := protocol.SignBatch(s.genesisHash, key, s.reference, []protocol.Operation{operation})
+	if err == nil {
+		batch, err = batch.RequestSigned(ctx)
+	}
 	if err != nil {
 		return client.SignedBatch{}, err
 	}

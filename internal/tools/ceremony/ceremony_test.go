@@ -92,9 +92,9 @@ func FuzzReadBalances(f *testing.F) {
 
 func createDescriptors(t *testing.T, regions ...string) (descriptors []*Descriptor) {
 	for index, region := range regions {
-		descriptor, err := NewDescriptor(protocol.Member{
+		descriptor, err := NewDescriptor(t.Context(), protocol.Member{
 			Name: fmt.Sprintf("bank-%d", index), Region: region, Address: fmt.Sprintf("127.0.0.1:%d", 7400+index), IsProducer: true, IsSigner: true,
-		}, config.GenerateKeys())
+		}, config.GenerateKeys(), nil)
 		if err != nil {
 			t.Fatal(err)
 		}

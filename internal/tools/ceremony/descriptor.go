@@ -3,6 +3,7 @@
 package ceremony
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -42,12 +43,17 @@ func (d *Descriptor) listSigningKeys() []signingKey {
 	}
 }
 
-// NewDescriptor returns the signed descriptor of member with the public halves of keys.
-func NewDescriptor(member protocol.Member, keys config.PrivateKeys) (*Descriptor, error) {
+// NewDescriptor returns the signed descriptor of member with the public halves of keys, or of those that external replaces them with.
+func NewDescriptor(ctx context.Context, member protocol.Member, keys config.PrivateKeys, external config.ExternalKeys) (*Descriptor, error) {
 	member.Keys = keys.GetPublicKeys()
+	member.Keys.Payment, member.Keys.Administration = external.GetPublicKey(keys, config.PurposePayment), external.GetPublicKey(keys, config.PurposeAdministration)
 	d := &Descriptor{FormatVersion: descriptorFormatVersion, Member: member, Signatures: map[config.Purpose]protocol.Signature{}}
 	for _, signing := range d.listSigningKeys() {
-		d.Signatures[signing.purpose] = protocol.NewSigner(keys[signing.purpose]).Sign(d.buildSignedMessage())
+		signature, err := protocol.RequestSignature(ctx, external.GetSigner(keys, signing.purpose), d.buildSignedMessage())
+		if err != nil {
+			return nil, fmt.Errorf("%s key: %w", signing.purpose, err)
+		}
+		d.Signatures[signing.purpose] = signature
 	}
 	return d, d.Verify()
 }

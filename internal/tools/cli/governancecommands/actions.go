@@ -53,7 +53,7 @@ type actionBuilder func(state *administration.State, arguments []string) (govern
 // addSigning makes command sign the result of build, and submit it or write it to --output.
 func (e *environment) addSigning(command *cobra.Command, build actionBuilder) *cobra.Command {
 	flags := command.Flags()
-	flags.StringVar(&e.keyFile, "key", "", "the member's administration key `FILE`")
+	flags.StringVar(&e.keyFile, "key", "", "the member's administration key `FILE`: its private key, or its SSH public key if an agent has it")
 	flags.StringVar(&e.stateFile, "state", "", "take the state from `FILE`, the output of 'list --json', instead of the node")
 	flags.StringVar(&e.outputFile, "output", "", "write the signed action to `FILE` for 'submit', instead of sending it")
 	flags.BoolVar(&e.isForced, "force", false, "sign even if the member's node is not known to be able to follow the action")
@@ -62,7 +62,7 @@ func (e *environment) addSigning(command *cobra.Command, build actionBuilder) *c
 		if err := usage.RejectEmptyFlags(command); err != nil {
 			return err
 		}
-		seed, err := config.ReadSigningKey(e.keyFile)
+		key, err := config.ReadSigner(e.keyFile)
 		if err != nil {
 			return fmt.Errorf("--key: %w", err)
 		}
@@ -70,7 +70,6 @@ func (e *environment) addSigning(command *cobra.Command, build actionBuilder) *c
 		if err != nil {
 			return err
 		}
-		key := protocol.NewSigner(seed)
 		e.member, err = state.FindAdministrator(key.GetPublicKey())
 		if err != nil {
 			return fmt.Errorf("--key: %w", err)
@@ -102,7 +101,7 @@ func (e *environment) runAction(command *cobra.Command, state *administration.St
 	if err := state.CheckNode(member, action, otherStates...); err != nil && !e.isForced {
 		return fmt.Errorf("nothing was signed: %w; --force skips this check", err)
 	}
-	batch, err := state.SignAction(key, action)
+	batch, err := state.RequestSignedAction(command.Context(), key, action)
 	if err != nil {
 		return err
 	}
@@ -143,7 +142,7 @@ func (e *environment) declareReadiness(command *cobra.Command, state *administra
 		fmt.Fprintf(command.ErrOrStderr(), "Readiness was not declared: %v. If the node becomes able to sign, run 'lindqvist governance ready'.\n", err)
 		return voteResult, nil
 	}
-	batch, err := state.SignAction(key, action)
+	batch, err := state.RequestSignedAction(command.Context(), key, action)
 	if err != nil {
 		return voteResult, err
 	}
@@ -184,7 +183,7 @@ func (e *environment) submitSupport(command *cobra.Command, state *administratio
 			return result, nil, err
 		}
 		state = latest
-		if batch, err = state.SignAction(key, action); err != nil {
+		if batch, err = state.RequestSignedAction(command.Context(), key, action); err != nil {
 			return result, nil, err
 		}
 	}

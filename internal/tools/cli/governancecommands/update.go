@@ -1,6 +1,7 @@
 package governancecommands
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 
@@ -32,23 +33,21 @@ func (e *environment) newUpdateCommand() *cobra.Command {
 			update.Secondary, err = parseSecondaryNumber(*secondaryText)
 		}
 		if err == nil && *newKeyFile != "" {
-			err = e.proveAdministrationKey(state, &update, *newKeyFile)
+			err = e.proveAdministrationKey(command.Context(), state, &update, *newKeyFile)
 		}
 		return governance.Action{Type: governance.ActionUpdate, Update: &update}, err
 	})
 }
 
-func (e *environment) proveAdministrationKey(state *administration.State, update *governance.Update, path string) error {
-	seed, err := config.ReadSigningKey(path)
+func (e *environment) proveAdministrationKey(ctx context.Context, state *administration.State, update *governance.Update, path string) error {
+	signer, err := config.ReadSigner(path)
 	if err != nil {
 		return fmt.Errorf("--new-key: %w", err)
 	}
-	signer := protocol.NewSigner(seed)
 	if signer.GetPublicKey() != update.AdministrationKey {
 		return fmt.Errorf("--new-key %s is not the administration_key of --keys", path)
 	}
-	update.AddProofs(state.GetGenesisHash(), state.Current.Members[e.member].Name, signer)
-	return nil
+	return update.RequestProofs(ctx, state.GetGenesisHash(), state.Current.Members[e.member].Name, signer)
 }
 
 // readUpdate reads the update at path, unless that is empty, and sets address, unless that is empty.

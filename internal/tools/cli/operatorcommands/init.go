@@ -68,7 +68,7 @@ func newInitCommand() *cobra.Command {
 		if err := initializeNode(&file, *directory, genesis); err != nil {
 			return err
 		}
-		if path := config.GetKeyPath(filepath.Join(*directory, config.KeyDirectoryName), config.PurposeAdministration); config.CheckAbsent(path) != nil {
+		if path := config.GetKeyPath(filepath.Join(*directory, config.KeyDirectoryName), config.PurposeAdministration); config.CheckAbsent(path) != nil && !isExternalKey(path) {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: move %s off this machine. The node does not use it.\n", path)
 		}
 		if file.EpochsFile != "" {

@@ -31,11 +31,16 @@ func newKeygenCommand() *cobra.Command {
 	flags.BoolVar(&member.IsProducer, "producer", true, "offer to produce blocks; decline with --producer=false")
 	flags.BoolVar(&member.IsSigner, "signer", true, "offer to sign checkpoints; decline with --signer=false")
 	directory := flags.String("directory", ".", "the member's `DIR`")
+	readExternalKeys := addExternalKeyFlags(command)
 	usage.RequireFlags(command, "member", "region", "address")
 	command.AddCommand(newKeygenRotateCommand(), newKeygenSecondaryCommand())
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		external, err := readExternalKeys()
+		if err != nil {
+			return err
+		}
 		keys := config.GenerateKeys()
-		descriptor, err := ceremony.NewDescriptor(member, keys)
+		descriptor, err := ceremony.NewDescriptor(command.Context(), member, keys, external)
 		if err != nil {
 			return err
 		}
@@ -43,17 +48,20 @@ func newKeygenCommand() *cobra.Command {
 		if err := config.CheckAbsent(descriptorPath); err != nil {
 			return err
 		}
-		if err := config.WriteKeys(keyDirectory, keys); err != nil {
+		if err := external.WriteKeys(keyDirectory, keys); err != nil {
 			return err
 		}
 		if err := config.CreateJSONFile(descriptorPath, descriptor); err != nil {
 			return err
 		}
+		advice := "Back up the keys"
+		if external[config.PurposeAdministration] == nil {
+			advice += fmt.Sprintf(", and move %s off the node's machine", config.GetKeyPath(keyDirectory, config.PurposeAdministration))
+		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"Private keys:        %s\nPublic descriptor:   %s\nAdministration key:  %s\n\n"+
-				"Send the descriptor to the other members, and confirm the administration key with them by another channel.\n"+
-				"Back up the keys, and move %s off the node's machine.\n",
-			keyDirectory, descriptorPath, descriptor.Member.Keys.Administration, config.GetKeyPath(keyDirectory, config.PurposeAdministration))
+				"Send the descriptor to the other members, and confirm the administration key with them by another channel.\n%s.\n",
+			keyDirectory, descriptorPath, descriptor.Member.Keys.Administration, advice)
 		return err
 	}
 	return command

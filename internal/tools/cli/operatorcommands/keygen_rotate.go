@@ -24,13 +24,22 @@ func newKeygenRotateCommand() *cobra.Command {
 	configPath := flags.String("config", config.FileName, "the node's configuration `FILE`, whose keys.rotated_directory receives the keys")
 	administrationPath := flags.String("administration-key", "", "also generate an administration key, in `FILE`; do so off the node's machine")
 	outputPath := flags.String("output", "", "the `FILE` for the public keys")
+	readExternalKeys := addExternalKeyFlags(command)
+	command.MarkFlagsMutuallyExclusive("administration-key", formatExternalKeyFlag(config.PurposeAdministration))
 	usage.RequireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, purposes []string) error {
-		if len(purposes) == 0 && *administrationPath == "" {
+		external, err := readExternalKeys()
+		if err != nil {
+			return err
+		}
+		if external[config.PurposePayment] != nil {
+			purposes = append(purposes, string(config.PurposePayment))
+		}
+		if len(purposes) == 0 && *administrationPath == "" && len(external) == 0 {
 			return errors.New("name the keys to replace: identity, consensus, payment or memo, or pass --administration-key")
 		}
 		var owner keyOwner
-		err := config.CheckAbsent(*outputPath, *administrationPath)
+		err = config.CheckAbsent(*outputPath, *administrationPath)
 		if err == nil && len(purposes) > 0 { // An administration key alone is generated on a machine without the configuration.
 			owner, err = readKeyOwner(*configPath)
 		}
@@ -40,14 +49,20 @@ func newKeygenRotateCommand() *cobra.Command {
 		keys, paths := config.GenerateKeys(), map[config.Purpose]string{config.PurposeAdministration: *administrationPath}
 		for _, name := range purposes {
 			purpose := config.Purpose(name)
-			paths[purpose] = config.GetRotatedKeyPath(owner.rotatedDirectory, purpose, keys.GetPublicKey(purpose))
+			paths[purpose] = config.GetRotatedKeyPath(owner.rotatedDirectory, purpose, external.GetPublicKey(keys, purpose))
 		}
-		update, err := writeUpdateKeys(command, keys, paths)
-		if err != nil {
-			return err
-		}
+		update := buildKeyUpdate(keys, external, paths)
 		if len(purposes) > 0 {
-			update.AddProofs(owner.genesisHash, owner.memberName, keys.ListSigners()...)
+			signers := keys.ListSigners()
+			for _, signer := range external {
+				signers = append(signers, signer)
+			}
+			if err := update.RequestProofs(command.Context(), owner.genesisHash, owner.memberName, signers...); err != nil {
+				return err
+			}
+		}
+		if err := writeUpdateKeys(command, keys, external, paths); err != nil {
+			return err
 		}
 		if err := config.CreateJSONFile(*outputPath, update); err != nil {
 			return err
@@ -78,18 +93,27 @@ func readKeyOwner(configPath string) (keyOwner, error) {
 	return keyOwner{genesis.ComputeHash(), file.Member, config.ResolvePath(directory, file.Keys.RotatedDirectory)}, nil
 }
 
-// writeUpdateKeys writes each key that has a path, and returns the update that registers those keys.
-func writeUpdateKeys(command *cobra.Command, keys config.PrivateKeys, paths map[config.Purpose]string) (*governance.Update, error) {
+// buildKeyUpdate returns the update that registers each key that has a path or is external.
+func buildKeyUpdate(keys config.PrivateKeys, external config.ExternalKeys, paths map[config.Purpose]string) *governance.Update {
 	publicKeys := map[config.Purpose]protocol.PublicKey{}
-	for _, purpose := range slices.DeleteFunc(slices.Clone(config.Purposes), func(purpose config.Purpose) bool { return paths[purpose] == "" }) {
-		if err := config.WriteKey(paths[purpose], purpose, keys[purpose]); err != nil {
-			return nil, err
+	for _, purpose := range config.Purposes {
+		if paths[purpose] != "" || external[purpose] != nil {
+			publicKeys[purpose] = external.GetPublicKey(keys, purpose)
 		}
-		publicKeys[purpose] = keys.GetPublicKey(purpose)
-		fmt.Fprintf(command.OutOrStdout(), "New %s key: %s\n", purpose, paths[purpose])
 	}
 	return &governance.Update{
 		IdentityKey: publicKeys[config.PurposeIdentity], ConsensusKey: publicKeys[config.PurposeConsensus], PaymentKey: publicKeys[config.PurposePayment],
 		AdministrationKey: publicKeys[config.PurposeAdministration], MemoKey: publicKeys[config.PurposeMemo],
-	}, nil
+	}
+}
+
+// writeUpdateKeys writes each key that has a path.
+func writeUpdateKeys(command *cobra.Command, keys config.PrivateKeys, external config.ExternalKeys, paths map[config.Purpose]string) error {
+	for _, purpose := range slices.DeleteFunc(slices.Clone(config.Purposes), func(purpose config.Purpose) bool { return paths[purpose] == "" }) {
+		if err := external.WriteKey(paths[purpose], keys, purpose); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "New %s key: %s\n", purpose, paths[purpose])
+	}
+	return nil
 }

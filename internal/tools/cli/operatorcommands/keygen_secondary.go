@@ -38,11 +38,11 @@ func newKeygenSecondaryCommand() *cobra.Command {
 		if err := errors.Join(err, protocol.ValidateName(*memberName), ceremony.ValidatePeerAddress(*address), config.CheckAbsent(identityPath, consensusPath, outputPath)); err != nil {
 			return err
 		}
-		keys := config.GenerateKeys()
-		update, err := writeUpdateKeys(command, keys, map[config.Purpose]string{config.PurposeIdentity: identityPath, config.PurposeConsensus: consensusPath})
-		if err != nil {
+		keys, paths := config.GenerateKeys(), map[config.Purpose]string{config.PurposeIdentity: identityPath, config.PurposeConsensus: consensusPath}
+		if err := writeUpdateKeys(command, keys, nil, paths); err != nil {
 			return err
 		}
+		update := buildKeyUpdate(keys, nil, paths)
 		update.Address, update.Secondary = *address, *number
 		update.AddProofs(genesis.ComputeHash(), *memberName, keys.ListSigners()...)
 		if err := config.CreateJSONFile(outputPath, update); err != nil {
