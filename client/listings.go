@@ -65,7 +65,7 @@ type TransferQuery struct {
 	Status                  Status
 	Direction, Counterparty string
 	OmitMemos               bool
-	// Type is "return", "recall" or "recall_refusal" to list those instead of transfers.
+	// Type is "exchange", "return", "recall" or "recall_refusal" to list those instead of transfers.
 	Type string
 }
 

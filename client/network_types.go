@@ -119,6 +119,8 @@ type StatusReport struct {
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Time       time.Time  `json:"time" doc:"The node's clock."`
 
+	PaymentProblem string `json:"payment_problem,omitzero" doc:"Why this node cannot pay for its member even while its state is ready."`
+
 	Signers            SignerHealth     `json:"signers"`
 	Governance         GovernanceHealth `json:"governance"`
 	LowBalanceAccounts []string         `json:"low_balance_accounts,omitzero" doc:"Frequently debited accounts that lost more than half of their balance within minutes, or cannot cover their recent payments."`

@@ -125,6 +125,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Tokens that expire, beside a release that ignores the expiry](token-expiry.md)
 - [An access log for which no payment waits](access-log.md)
 - [Payment and administration keys in a hardware module](external-signer.md)
+- [Validating every test response against the OpenAPI description](openapi-validation.md)
 - [Counting the members that can still vote](lost-members.md)
 - [Ending what a stolen token or key has already requested](fences.md)
 - [Client failover](client-failover.md)

@@ -20,12 +20,14 @@ func CanMemberPay(configuration *protocol.Configuration, member protocol.MemberI
 // CheckPaymentKey returns ErrMissingPaymentKey or nil. A suspension, a revocation, and a node that is the member's only one or
 // is meant to have no payment key, remain an ErrUnauthorized.
 func (s *Settings) CheckPaymentKey(configuration *protocol.Configuration) error {
-	if s.PaymentSigner == nil || !CanMemberPay(configuration, s.Self) {
-		return nil
-	}
-	key := configuration.Members[s.Self].Keys.Payment
-	if protocol.SelectSigner(s.PaymentSigner, key).GetPublicKey() != key && len(configuration.ListIdentityKeys(s.Self)) > 1 {
+	if s.LacksRegisteredKey(configuration) && len(configuration.ListIdentityKeys(s.Self)) > 1 {
 		return ErrMissingPaymentKey
 	}
 	return nil
+}
+
+// LacksRegisteredKey reports whether the member can pay, but with none of the node's payment keys. It is false for a node without any.
+func (s *Settings) LacksRegisteredKey(configuration *protocol.Configuration) bool {
+	key := configuration.GetMemberKeys(s.Self).Payment
+	return s.PaymentSigner != nil && CanMemberPay(configuration, s.Self) && protocol.SelectSigner(s.PaymentSigner, key).GetPublicKey() != key
 }

@@ -91,8 +91,7 @@ func NewHandler(config Config) *Handler {
 	// several times as long as the strict decoder (journal/api-cost.md).
 	mux := http.NewServeMux()
 	api := humago.New(mux, newOpenAPIConfig())
-	routes := server.listRoutes()
-	for _, route := range routes {
+	for _, route := range server.listRoutes() {
 		operation := &huma.Operation{Method: route.method, Path: route.path}
 		counter := requestCounter.WithLabelValues(route.id)
 		api.Adapter().Handle(operation, func(ctx huma.Context) {
@@ -101,7 +100,7 @@ func NewHandler(config Config) *Handler {
 			server.serveRequest(writer, request, &route)
 		})
 	}
-	describeRoutes := sync.OnceValues(func() ([]byte, error) { return buildOpenAPI(api.OpenAPI(), routes) })
+	describeRoutes := sync.OnceValues(DescribeAPI)
 	mux.Handle("GET /openapi.json", server.newRouteHandler(route{class: classHealth, handle: func(writer http.ResponseWriter, _ *http.Request) error {
 		document, err := describeRoutes()
 		if err == nil {

@@ -126,3 +126,19 @@ func TestListingHasPendingAndExpiredTransfers(t *testing.T) {
 	must(node.Client.SubmitTransfer(t.Context(), late, wait))
 	assertEqual(t, "expired and then repeated", "2 expired", listAmounts(t, node.Client, client.TransferQuery{Status: client.StatusExpired}))
 }
+
+func TestBothPartiesListAnExchange(t *testing.T) {
+	ledger := apitest.NewLedger(t, 2)
+	ledger.StartFinalizing()
+	debtor, creditor := ledger.Nodes[0].Client, ledger.Nodes[1].Client
+	offer := client.ExchangeOffer{Debtor: "member-000"}
+	offer.TransferRequest, offer.CounterLeg = newTransfer("100"), client.CounterLeg{DebitAccount: "eur", CreditAccount: "eur", Amount: "92.00", Currency: "EUR"}
+	offer.ExpiresAt = time.Now().Add(5 * time.Minute).UTC().Truncate(time.Second)
+	offer.CounterLeg = must(creditor.SignCounterLeg(t.Context(), offer))
+	must(debtor.SubmitExchange(t.Context(), offer.ExchangeRequest, wait))
+	must(debtor.SubmitTransfer(t.Context(), newTransfer("1"), wait))
+	require.Equal(t, "1 final", listAmounts(t, debtor, client.TransferQuery{}))
+	require.Equal(t, "100 final", listAmounts(t, debtor, client.TransferQuery{Type: "exchange", Direction: "outgoing"}))
+	require.Equal(t, "100 final", listAmounts(t, creditor, client.TransferQuery{Type: "exchange", Direction: "incoming", Counterparty: "member-000"}))
+	require.Empty(t, listAmounts(t, creditor, client.TransferQuery{Type: "exchange", Status: "rejected"}))
+}

@@ -34,7 +34,7 @@ var flagReplacer = strings.NewReplacer("--reference", "?reference", "--cancel", 
 func (s *server) listMessageRoutes() []route {
 	return []route{
 		{id: "submitMessage", method: http.MethodPost, path: "/v1/iso20022", summary: "Submit a pacs.008, pacs.004 or camt.056, and get a pacs.002",
-			handle: s.submitMessage, scope: client.ScopeSubmit, textMediaType: xmlContentType[0], parameters: append([]queryParameter{
+			handle: s.submitMessage, scope: client.ScopeSubmit, otherMediaTypes: xmlContentType, parameters: append([]queryParameter{
 				{"reference", huma.TypeString, "Names the message in every repeat of it, as --reference does. Required unless each transaction of a pacs.008 has a UETR."},
 				{"debit_account", huma.TypeString, "For the transactions without DbtrAgtAcct; the currency in lower case by default."},
 				{"credit_account", huma.TypeString, "For the transactions without CdtrAgtAcct; the currency in lower case by default."},

@@ -74,6 +74,7 @@ func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(writer, http.StatusOK, &client.StatusReport{
 		Member:             s.getMemberName(s.Self),
 		NodeStatus:         status,
+		PaymentProblem:     s.findPaymentProblem(),
 		Signers:            s.Node.GetSignerHealth(),
 		Governance:         s.describeGovernanceHealth(),
 		LowBalanceAccounts: s.Submissions.ListLowBalanceAccounts(),

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"reflect"
 	"regexp"
@@ -14,7 +15,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-const securitySchemeName = "token"
+const (
+	securitySchemeName = "token"
+	schemaPrefix       = "#/components/schemas/"
+)
 
 var pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
 
@@ -55,26 +59,68 @@ func newOpenAPIConfig() huma.Config {
 			Description: "Amounts are decimal strings. Repeating a request never pays twice. An error never means that a payment failed.",
 		},
 		Components: &huma.Components{
-			Schemas:         huma.NewMapRegistry("#/components/schemas/", getSchemaName),
+			Schemas:         huma.NewMapRegistry(schemaPrefix, getSchemaName),
 			SecuritySchemes: map[string]*huma.SecurityScheme{securitySchemeName: {Type: "http", Scheme: "bearer"}},
 		},
 	}}
 }
 
-// buildOpenAPI adds routes to document and encodes it.
-func buildOpenAPI(document *huma.OpenAPI, routes []route) ([]byte, error) {
-	for _, route := range routes {
+// StartEvent is the data of a client.EventStart, which has no operation.
+type StartEvent struct {
+	Event  client.EventType `json:"event" enum:"start"`
+	Cursor string           `json:"cursor" doc:"Resumes the stream after this event."`
+}
+
+// DescribeAPI returns the OpenAPI description.
+func DescribeAPI() ([]byte, error) {
+	document := newOpenAPIConfig().OpenAPI
+	for _, route := range new(server).listRoutes() {
 		document.AddOperation(describeRoute(document.Components.Schemas, route))
 	}
+	received := map[string]*huma.Schema{}
 	// Responses may gain fields, which must not break generated clients. Requests stay strict.
 	for name, schema := range document.Components.Schemas.Map() {
 		if !strings.HasSuffix(name, "Request") && name != "ExchangeOffer" && name != "SignedBatch" {
 			schema.AdditionalProperties = nil
+			if payment := schema.Properties["payment"]; payment != nil {
+				schema.Properties["payment"] = relaxSchema(document.Components.Schemas, payment, received)
+			}
 		}
 	}
+	maps.Copy(document.Components.Schemas.Map(), received)
 	// A result has either an operation's fields or an error.
 	document.Components.Schemas.Map()["Result"].Required = nil
+	// huma ignores the option "string" of a JSON tag.
+	for name, field := range map[string]string{"OriginalProof": "returned_minor_units", "ProtocolIssuer": "cap_minor_units"} {
+		properties := document.Components.Schemas.Map()[name].Properties
+		properties[field] = &huma.Schema{Type: huma.TypeString, Pattern: "^[0-9]+$", Description: properties[field].Description}
+	}
+	// The types of an exchange embed that of a transfer.
+	for _, name := range []string{"ExchangeRequest", "ExchangeOffer"} {
+		delete(document.Components.Schemas.Map()[name].Properties, "payment")
+		delete(document.Components.Schemas.Map()[name].Properties, "duplicate_check")
+	}
 	return json.Marshal(document)
+}
+
+// relaxSchema returns schema without its constraints on values, and adds such copies of the schemas that it refers to to received.
+// A response has the payment details of any memo that decodes, which its sender need not have validated.
+func relaxSchema(registry huma.Registry, schema *huma.Schema, received map[string]*huma.Schema) *huma.Schema {
+	relaxed := &huma.Schema{Type: schema.Type, Nullable: schema.Nullable, Description: schema.Description, Required: schema.Required}
+	if schema.Ref != "" {
+		name := "Received" + strings.TrimPrefix(schema.Ref, schemaPrefix)
+		received[name], relaxed.Ref = relaxSchema(registry, registry.SchemaFromRef(schema.Ref), received), schemaPrefix+name
+	}
+	if schema.Items != nil {
+		relaxed.Items = relaxSchema(registry, schema.Items, received)
+	}
+	if schema.Properties != nil {
+		relaxed.Properties = map[string]*huma.Schema{}
+	}
+	for name, property := range schema.Properties {
+		relaxed.Properties[name] = relaxSchema(registry, property, received)
+	}
+	return relaxed
 }
 
 func describeRoute(registry huma.Registry, route route) *huma.Operation {
@@ -85,8 +131,8 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 	if route.response != nil {
 		content = describeContent("application/json", route.response)
 	}
-	if route.textMediaType != "" {
-		content[route.textMediaType] = &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString}}
+	for _, mediaType := range route.otherMediaTypes {
+		content[mediaType] = &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString}}
 	}
 	operation := &huma.Operation{
 		OperationID: route.id, Method: route.method, Path: route.path, Summary: route.summary,
@@ -95,18 +141,20 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 			"default": {Description: "An RFC 9457 problem.", Headers: describeHeaders(problemHeaders), Content: describeContent(problemContentType[0], client.Problem{})},
 		},
 	}
-	if _, isOperation := route.response.(client.Operation); (isOperation || route.textMediaType != "") && route.method == http.MethodPost {
+	if _, isOperation := route.response.(client.Operation); (isOperation || len(route.otherMediaTypes) > 0) && route.method == http.MethodPost {
 		operation.Responses["202"] = &huma.Response{Description: "Accepted, and not terminal yet.", Content: content}
 	}
 	if route.eventData != nil {
-		operation.Responses["200"].Content = describeContent(eventContentType[0], route.eventData)
+		operation.Responses["200"].Content = map[string]*huma.MediaType{eventContentType[0]: {Schema: &huma.Schema{OneOf: []*huma.Schema{
+			registry.Schema(reflect.TypeOf(route.eventData), true, ""), registry.Schema(reflect.TypeFor[StartEvent](), true, ""),
+		}}}}
 	}
 	if route.lineData != nil {
 		operation.Responses["200"].Content = describeContent(jsonLinesContentType[0], route.lineData)
 	}
 	if route.request != nil {
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: describeContent("application/json", route.request)}
-	} else if route.method == http.MethodPost && route.textMediaType != "" {
+	} else if route.method == http.MethodPost && len(route.otherMediaTypes) > 0 {
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: content}
 	}
 	if strings.HasPrefix(route.path, "/v1") {

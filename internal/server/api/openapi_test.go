@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
@@ -60,5 +62,29 @@ func TestOpenAPIDeclaresRequiredQueryParameters(t *testing.T) {
 		}
 		status := sendRequest(node, "GET", path, "").status
 		assertEqual(t, path+" is refused without parameters", hasRequiredParameter, status == http.StatusBadRequest || status == http.StatusUnprocessableEntity)
+	}
+}
+
+func TestContractCheckDetectsEachContradiction(t *testing.T) {
+	const pattern, jsonType = "GET /v1/transfers/known", "application/json"
+	require.NoError(t, apitest.CheckResponse(pattern, http.StatusOK, jsonType, []byte(`{"ids":[]}`)))
+	for _, body := range []string{`{}`, `{"ids":[1]}`, `{"ids":[],"undeclared":1}`, `{"ids"`} {
+		require.Error(t, apitest.CheckResponse(pattern, http.StatusOK, jsonType, []byte(body)), body)
+	}
+	require.Error(t, apitest.CheckResponse(pattern, http.StatusOK, "text/csv", nil))
+	require.Error(t, apitest.CheckResponse(pattern, http.StatusAccepted, jsonType, []byte(`{"ids":[]}`)))
+	require.Error(t, apitest.CheckResponse("GET /v1/events", http.StatusOK, "text/event-stream", []byte("data: {\"event\":\"credit\",\"cursor\":\"1\"}\n")))
+}
+
+func TestExchangeSchemasOmitFieldsOfTransfersAlone(t *testing.T) {
+	document := decodeResponse[struct {
+		Components struct {
+			Schemas map[string]struct{ Properties map[string]any }
+		}
+	}](sendRequest(apitest.NewLedger(t, 1).Nodes[0], "GET", "/openapi.json", ""))
+	for _, field := range []string{"payment", "duplicate_check"} {
+		require.Contains(t, document.Components.Schemas["TransferRequest"].Properties, field)
+		require.NotContains(t, document.Components.Schemas["ExchangeRequest"].Properties, field)
+		require.NotContains(t, document.Components.Schemas["ExchangeOffer"].Properties, field)
 	}
 }

@@ -24,7 +24,7 @@ func (s *server) listOperatorRoutes() (routes []route) {
 	}
 	if s.CaptureImage != nil {
 		routes = append(routes, route{id: "downloadBackup", method: http.MethodGet, path: "/v1/backup", scope: client.ScopeOperate,
-			summary: "Download a backup of the data directory", handle: s.downloadBackup, refusesHead: true, textMediaType: backupContentType[0]})
+			summary: "Download a backup of the data directory", handle: s.downloadBackup, refusesHead: true, otherMediaTypes: backupContentType})
 	}
 	return routes
 }

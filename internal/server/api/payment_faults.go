@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 var errMissingMemoKey = errors.New("this node lacks the registered memo key, so it cannot decrypt new memos")
@@ -39,4 +40,20 @@ func (s *server) checkCanPay() error {
 	problem := newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the node cannot serve its member's payments: %v", cause)
 	problem.Checkpoint = new(s.describeCheckpoint(head, true))
 	return problem
+}
+
+// findPaymentProblem returns why a current node cannot pay for its member, or "".
+func (s *server) findPaymentProblem() string {
+	configuration := s.Store.GetHead().Configuration
+	switch faults := s.listPaymentFaults(); {
+	case !configuration.IsActive(s.Self):
+		return "its member is suspended or removed"
+	case !outbox.CanMemberPay(configuration, s.Self):
+		return "the payment key is revoked"
+	case s.Submissions.LacksRegisteredKey():
+		return "it lacks the registered payment key"
+	case len(faults) > 0:
+		return faults[0].Error()
+	}
+	return ""
 }

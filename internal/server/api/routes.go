@@ -26,7 +26,7 @@ type route struct {
 	refusesHead bool
 	// request, response, eventData and lineData are zero values of the JSON types, or nil.
 	request, response, eventData, lineData any
-	textMediaType                          string // Of a response that is not JSON.
+	otherMediaTypes                        []string // Of the responses that are not JSON.
 }
 
 type queryParameter struct{ name, schemaType, description string }
@@ -92,7 +92,7 @@ func (s *server) listLedgerRoutes() []route {
 	return []route{
 		{id: "getTransfer", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}", summary: "Look up a transfer or another operation",
 			responseHeaders: []headerField{{"Transfer-Status", huma.TypeString, "With format=pacs.008: `final` or `reserved`."}},
-			handle:          s.getTransfer, response: client.Operation{}, textMediaType: xmlContentType[0],
+			handle:          s.getTransfer, response: client.Operation{}, otherMediaTypes: xmlContentType,
 			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}}, responseParameters...)},
 		{id: "filterKnownIDs", method: http.MethodGet, path: "/v1/transfers/known", summary: "Remove from a list of the member's IDs those whose look-up gives 404",
 			handle: s.filterKnownIDs, requiredParameter: "ids", parameters: []queryParameter{{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."}}, response: client.IDList{}},
@@ -105,7 +105,7 @@ func (s *server) listLedgerRoutes() []route {
 				{"cursor", huma.TypeString, "The next_cursor of the previous page."}, limitParameter,
 			}},
 		{id: "readLedger", method: http.MethodGet, path: "/v1/ledger", summary: "Read final entries in order",
-			handle: s.readLedger, class: classHistory, response: client.LedgerPage{}, parameters: []queryParameter{
+			handle: s.readLedger, class: classHistory, response: client.LedgerPage{}, otherMediaTypes: binaryContentType, parameters: []queryParameter{
 				{"from", huma.TypeInteger, "The first position."}, limitParameter, omitMemosParameter,
 				{"include_encoding", huma.TypeBoolean, "Adds each operation's binary encoding."},
 				{"format", huma.TypeString, "`json`, or `binary` for the entries alone, encoded as in an audit export."},
@@ -124,7 +124,7 @@ func (s *server) listLedgerRoutes() []route {
 				{"Checkpoint-Is-Current", huma.TypeBoolean, "With format=csv: whether that checkpoint is current."},
 				{"Period-Is-Closed", huma.TypeBoolean, "With format=csv: whether the period can gain no more entries."},
 			},
-			handle: s.readStatement, class: classHistory, response: client.Statement{}, textMediaType: "text/csv", parameters: []queryParameter{
+			handle: s.readStatement, class: classHistory, response: client.Statement{}, otherMediaTypes: []string{"text/csv", xmlContentType[0]}, parameters: []queryParameter{
 				{"from", huma.TypeString, "The first ledger time, in RFC 3339."},
 				{"to", huma.TypeString, "The ledger time before which the statement ends."},
 				{"cursor", huma.TypeString, "The previous page's next_cursor."}, limitParameter, omitMemosParameter,
@@ -146,9 +146,9 @@ func (s *server) listNodeRoutes() []route {
 		{id: "getPeers", method: http.MethodGet, path: "/v1/peers", summary: "List the peer connections", handle: s.getPeers, response: client.PeerList{}},
 		{id: "getNetwork", method: http.MethodGet, path: "/v1/network", summary: "Get the members, currencies and signing reference", handle: s.getNetwork, response: client.Network{}},
 		{id: "getGenesis", method: http.MethodGet, path: "/v1/genesis", summary: "Get the genesis file", handle: s.getGenesis, response: map[string]any{}},
-		{id: "checkLiveness", method: http.MethodGet, path: "/healthz", summary: "Check that the process runs", handle: checkLiveness, class: classHealth, textMediaType: "text/plain"},
-		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, class: classHealth, textMediaType: "text/plain",
+		{id: "checkLiveness", method: http.MethodGet, path: "/healthz", summary: "Check that the process runs", handle: checkLiveness, class: classHealth, otherMediaTypes: []string{"text/plain"}},
+		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, class: classHealth, otherMediaTypes: []string{"text/plain"},
 			responseHeaders: []headerField{{client.CheckpointSlotHeader, huma.TypeInteger, "The slot of the node's last final checkpoint."}}},
-		{id: "getMetrics", method: http.MethodGet, path: "/metrics", summary: "Get Prometheus metrics", handle: s.getMetrics, class: classHealth, textMediaType: "text/plain"},
+		{id: "getMetrics", method: http.MethodGet, path: "/metrics", summary: "Get Prometheus metrics", handle: s.getMetrics, class: classHealth, otherMediaTypes: []string{"text/plain"}},
 	}
 }

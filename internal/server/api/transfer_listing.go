@@ -141,16 +141,16 @@ func (l *transferListing) parseQuery(query *queryParser) func() error {
 	return read
 }
 
-// parseType selects linked operations instead of transfers.
+// parseType selects exchanges or linked operations instead of transfers.
 func (l *transferListing) parseType(query *queryParser) {
 	name := query.Get("type")
 	if name == "" || name == protocol.KindTransfer.String() {
 		return
 	}
-	l.filter.Kinds = slices.DeleteFunc([]protocol.OperationKind{protocol.KindReturn, protocol.KindRecall, protocol.KindRecallRefusal},
+	l.filter.Kinds = slices.DeleteFunc([]protocol.OperationKind{protocol.KindExchange, protocol.KindReturn, protocol.KindRecall, protocol.KindRecallRefusal},
 		func(kind protocol.OperationKind) bool { return kind.String() != name })
 	if len(l.filter.Kinds) == 0 {
-		query.rejectParameter("type", "transfer, return, recall or recall_refusal")
+		query.rejectParameter("type", "transfer, exchange, return, recall or recall_refusal")
 	} else if query.Get("id") != "" || client.Status(query.Get("status")) == client.StatusReserved {
 		query.rejectParameter("type", "transfer in a query with an id, or with the status reserved")
 	}

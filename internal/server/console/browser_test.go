@@ -63,13 +63,17 @@ func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	transfers, checkpoint := []client.Operation{n.transfer}, n.status.Checkpoint
+	if query := request.URL.Query(); query.Get("type") == "exchange" {
+		transfers[0].Type, transfers[0].CounterLeg = "exchange", &client.CounterLeg{Amount: "56.10", Currency: "PHP"}
+	}
 	position := client.Position{AccountBalance: client.AccountBalance{Account: "usd" + request.URL.Query().Get("cursor")}}
 	_ = json.MarshalWrite(writer, map[string]any{
 		"/v1/status": n.status, "/v1/console": n.snapshot, "/v1/peers": client.PeerList{}, "/v1/approvals": client.ApprovalList{},
-		"/v1/network":      n.network,
-		"/v1/positions":    client.PositionPage{Positions: []client.Position{position}, NextCursor: "-second", Checkpoint: checkpoint},
-		"/v1/transfers":    client.TransferPage{Transfers: transfers, Checkpoint: checkpoint},
-		"/v1/reservations": client.ReservationPage{Reservations: transfers, Checkpoint: checkpoint},
+		"/v1/network":          n.network,
+		"/v1/positions":        client.PositionPage{Positions: []client.Position{position}, NextCursor: "-second", Checkpoint: checkpoint},
+		"/v1/transfers":        client.TransferPage{Transfers: transfers, Checkpoint: checkpoint},
+		"/v1/transfers/search": client.SearchPage{},
+		"/v1/reservations":     client.ReservationPage{Reservations: transfers, Checkpoint: checkpoint},
 	}[request.URL.Path])
 }
 
@@ -151,4 +155,46 @@ func TestConsoleShowsUnvotedProposalsLostMembersAndIssuers(t *testing.T) {
 	node.applyChange(func() { node.status.Governance.ToleratedLossCount, node.status.Governance.UnvotedProposals = -1, nil })
 	page.WaitForText("Governance needs 1 of them.")
 	page.WaitForText("No open proposal lacks this member's vote.")
+}
+
+func TestConsoleSaysWhyAReadyNodeCannotPay(t *testing.T) {
+	t.Parallel()
+	page, node, _ := openConsole(t)
+	page.WaitForText("This node can finalize payments.")
+	node.applyChange(func() { node.status.PaymentProblem = "the payment key is revoked" })
+	page.WaitForText("This node cannot pay: the payment key is revoked.", "#verdicts .failed", "#verdicts .healthy")
+	page.RequireCondition(`!document.body.innerText.includes("This node can finalize")`)
+}
+
+func TestClerkListsExchangesAndKeepsAResultThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	page, _, server := openConsole(t)
+	page.RunSteps(chromedp.Focus(chromedp.CSS("#type")), chromedp.KeyEvent("E"))
+	page.WaitForText("USD for 56.10 PHP", "#payments td")
+	for _, text := range []string{transferID[:30], "invoice-17", "…" + transferID[28:], "20270109"} {
+		page.SubmitField("#transfer-id", text)
+		if strings.Contains(transferID, strings.TrimPrefix(text, "…")) {
+			page.WaitForText("An ID has 32 hexadecimal digits.")
+		} else {
+			page.WaitForText("knows no transfer")
+		}
+	}
+	page.SubmitField("#transfer-id", transferID)
+	page.WaitForText("member-123", "#transfer .tentative")
+	server.Close()
+	page.WaitForText("This result is from", "#transfer .tentative")
+}
+
+func TestGraphPansToTheSelectedBlock(t *testing.T) {
+	t.Parallel()
+	page, _, _ := openConsole(t)
+	page.CheckLayout("light", 360)
+	const isVisible = `((graph, block) => block.left > graph.left + 104 && block.right < graph.right)(
+		document.querySelector("#graph").getBoundingClientRect(), document.querySelector("#graph .selected").getBoundingClientRect())`
+	page.RunSteps(chromedp.Focus(chromedp.CSS("#earlier-block")), chromedp.KeyEvent(strings.Repeat(kb.Enter, 20)))
+	page.WaitForText("Slot 100 by member-000")
+	page.RequireCondition(isVisible)
+	page.RunSteps(chromedp.Focus(chromedp.CSS("#later-block")), chromedp.KeyEvent(strings.Repeat(kb.Enter, 19)))
+	page.WaitForText("Slot 119 by member-019")
+	page.RequireCondition(isVisible)
 }

@@ -44,6 +44,11 @@ func (s *Service) CheckAdmission() error {
 	return cmp.Or(gapErr, s.config.CheckPaymentKey(s.config.Store.GetHead().Configuration))
 }
 
+// LacksRegisteredKey is that of outbox.Settings for the final ledger.
+func (s *Service) LacksRegisteredKey() bool {
+	return s.config.LacksRegisteredKey(s.config.Store.GetHead().Configuration)
+}
+
 // waitForSync is waitForSignal for the signal of an fsync. It does not wait for a blocked one.
 func (s *Service) waitForSync(ctx context.Context, synced outbox.Signal) error {
 	if synced == nil {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -130,6 +131,9 @@ func (l *Ledger) runNode(node *Node) {
 		Network: l.network, Self: member, Tokens: node.Tokens, Store: node.store, Submissions: node.submissions, Keyring: keyring,
 		Node: node, Scheduler: node.Scheduler, Gatherer: registry, Registerer: registry, Logger: logger,
 	})
+	if _, isBenchmark := l.t.(*testing.B); !isBenchmark {
+		l.checkResponses(node.Handler)
+	}
 	node.Client, err = client.New(client.Config{Node: node.Endpoint, MaxAttemptCount: 1})
 	l.checkError(err)
 	group.Go(func() { l.checkError(node.submissions.Run(ctx)) })

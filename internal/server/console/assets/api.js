@@ -6,6 +6,7 @@
  * @property {string} state
  * @property {string} [reason]
  * @property {string[]} [warnings]
+ * @property {string} [payment_problem]
  * @property {string} time
  * @property {number} clock_offset_ms
  * @property {boolean} is_refusing_submissions

@@ -13,6 +13,8 @@ const roleNames = { chain: "selected chain", blue: "blue", red: "red", unmerged:
 
 let previousNewestSlot = 0;
 let selectedHash = "";
+// How far a paused graph is moved toward earlier slots.
+let panSlotCount = 0;
 /** @type {Snapshot | undefined} */
 let shownSnapshot;
 
@@ -102,7 +104,7 @@ function renderGraph(snapshot, scrollDurationMs) {
   const newestSlot = Math.max(0, ...blocks.map((block) => block.slot));
   const finalSlot = Math.max(0, ...blocks.filter((block) => block.is_final).map((block) => block.slot));
   const firstOpenSlot = Math.min(finalSlot + 1, ...blocks.filter((block) => !block.is_final).map((block) => block.slot));
-  const getX = (/** @type {number} */ slot) => width - rightMargin - (newestSlot - slot) * slotWidth;
+  const getX = (/** @type {number} */ slot) => width - rightMargin - (newestSlot - panSlotCount - slot) * slotWidth;
   const points = computePoints(snapshot, regions, rowHeight, getX);
 
   const boundary = drawFinalBoundary(Math.max(0, getX(firstOpenSlot - 0.5)), height);
@@ -125,7 +127,7 @@ function renderGraph(snapshot, scrollDurationMs) {
 /** Draws snapshot, unless the graph is paused. @param {Snapshot} snapshot @param {number} scrollDurationMs */
 export function updateGraph(snapshot, scrollDurationMs) {
   if (getElement("pause").ariaPressed === "true") return;
-  shownSnapshot = snapshot;
+  [shownSnapshot, panSlotCount] = [snapshot, 0];
   renderGraph(snapshot, scrollDurationMs);
   const selected = snapshot.blocks.find((block) => block.hash === selectedHash);
   if (selected) selectBlock(selected, snapshot.members);
@@ -143,7 +145,12 @@ function selectAdjacentBlock(step) {
   const blocks = shownSnapshot.blocks.toSorted((a, b) => a.slot - b.slot || a.producer - b.producer);
   const index = blocks.findIndex((block) => block.hash === selectedHash);
   const next = index < 0 ? blocks.at(-1) : blocks[index + step];
-  if (next) selectBlock(next, shownSnapshot.members);
+  if (!next) return;
+  const age = (blocks.at(-1)?.slot ?? 0) - next.slot;
+  const visibleSlotCount = Math.max(0, Math.floor((getElement("graph").clientWidth - rightMargin - labelWidth) / slotWidth) - 1);
+  panSlotCount = Math.min(age, Math.max(panSlotCount, age - visibleSlotCount));
+  renderGraph(shownSnapshot, 0);
+  selectBlock(next, shownSnapshot.members);
 }
 
 getElement("pause").addEventListener("click", () => setPaused(getElement("pause").ariaPressed !== "true"));

@@ -36,6 +36,7 @@ function assessNetwork(status) {
 function assessNode(status, [networkLevel]) {
   const submissions = status.is_refusing_submissions ? "refuses new ones" : "queues new ones";
   if (status.state === "syncing") return ["failed", "This node cannot finalize payments until it has caught up."];
+  if (status.payment_problem) return ["failed", `This node cannot pay: ${status.payment_problem}.`];
   if (status.state !== "ready" || networkLevel !== "healthy") return ["failed", `This node cannot finalize payments now, and ${submissions}.`];
   return status.is_refusing_submissions ? ["failed", "This node refuses new payments for now."] : ["healthy", "This node can finalize payments."];
 }
@@ -83,7 +84,8 @@ export function renderHealth(status, peers) {
   const network = assessNetwork(status);
   const node = assessNode(status, network);
   const notices = [...listFailedMembers(status, peers), ...(status.reason ? [status.reason] : []), ...(status.warnings ?? [])];
-  renderVerdicts(status.state === "ready" && node[0] !== "healthy" ? "stalled" : status.state, [node, network], notices);
+  const isStalled = status.state === "ready" && (network[0] !== "healthy" || status.is_refusing_submissions);
+  renderVerdicts(isStalled ? "stalled" : status.state, [node, network], notices);
 }
 
 export const renderLoading = () => renderVerdicts("loading", [["unknown", "Loading the node's state. The figures below are not current."]], []);

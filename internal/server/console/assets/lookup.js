@@ -3,15 +3,20 @@
 /** @import {Account, Operation, Party} from "./api.js" */
 
 import { describeError, fetchJSON, ProblemError } from "./api.js";
-import { createHTML, formatAmount, getElement, getInput, updateChildren } from "./dom.js";
+import { createHTML, formatAmount, formatTime, getElement, getInput, updateChildren } from "./dom.js";
 
 /** @typedef {[label: string, value: Element | string | undefined]} Field */
 
 // An ID with or without dashes, and optionally its debtor before it.
 const idPattern = /^(?:([^/]+)\/)?([\da-f]{8})-?([\da-f]{4})-?([\da-f]{4})-?([\da-f]{4})-?([\da-f]{12})$/i;
 
+// The start or the end of an ID, such as a table shows it. Without a dash or an ellipsis, it is as likely to be a reference.
+const partialIDPattern = /^(?:[^/]+\/)?(?:[\da-f]{8}-[\da-f-]*|[\da-f-]*-[\da-f]{12}|(?:…|\.{3})[\da-f-]+)$/i;
+
 /** @type {{debtor: string, id: string} | undefined} */
 let followed;
+/** The last result for followed, and when the node gave it. @type {{fields: Field[], time: string} | undefined} */
+let lastResult;
 
 /** @param {Operation} operation */
 export const drawStatus = ({ status }) => createHTML("span", { class: `badge ${status}` }, status);
@@ -62,9 +67,23 @@ function renderFields(fields) {
   );
 }
 
+/** @param {Field[]} fields */
+function renderResult(fields) {
+  lastResult = { fields, time: new Date().toISOString() };
+  renderFields(fields);
+}
+
+/** Keeps the last result unless the node itself refused the lookup. @param {unknown} error */
+function renderFailure(error) {
+  const isOutage = !(error instanceof ProblemError) || error.status === 429 || error.status >= 500;
+  if (!isOutage) lastResult = undefined;
+  if (!lastResult) return renderFields([["No result", describeError(error)]]);
+  renderFields([["Not current", `This result is from ${formatTime(lastResult.time)} UTC. ${describeError(error)}`], ...lastResult.fields]);
+}
+
 /** Removes the result, and discards the response to a lookup in progress. */
 export function clearLookup() {
-  followed = undefined;
+  [followed, lastResult] = [undefined, undefined];
   renderFields([]);
 }
 
@@ -91,9 +110,11 @@ async function fetchOperations({ debtor, id: text }) {
   }
 }
 
-/** @param {Operation[]} operations @returns {Field[]} */
-function describeMatches(operations) {
+/** @param {Operation[]} operations @param {string} text @returns {Field[]} */
+function describeMatches(operations, text) {
   if (operations.length === 1) return listFields(operations[0]);
+  if (operations.length === 0 && !idPattern.test(text) && partialIDPattern.test(text))
+    return [["Incomplete ID", "An ID has 32 hexadecimal digits. Enter all of them: no transfer has this text as its reference either."]];
   if (operations.length === 0)
     return [["No result", "This node knows no transfer from or to its member with this reference. That does not mean that it failed."]];
   const lines = operations.map((match) =>
@@ -114,9 +135,9 @@ export async function refreshLookup() {
   if (!query) return;
   try {
     const operations = await fetchOperations(query);
-    if (query === followed) renderFields(describeMatches(operations));
+    if (query === followed) renderResult(describeMatches(operations, query.id));
   } catch (error) {
-    if (query === followed) renderFields([["No result", describeError(error)]]);
+    if (query === followed) renderFailure(error);
   }
 }
 
@@ -150,7 +171,7 @@ function showTransfer(transfer) {
   getInput("transfer-id").value = transfer.id;
   getInput("transfer-id").focus();
   followed = transfer;
-  renderFields(listFields(transfer));
+  renderResult(listFields(transfer));
 }
 
 getElement("lookup").addEventListener("submit", (event) => {

@@ -82,7 +82,7 @@ func newTransferListCommand(environment *environment) *cobra.Command {
 	var query client.TransferQuery
 	addPageFlags(command, &query.PageQuery)
 	command.Flags().StringVar((*string)(&query.Status), "status", "", "only this `STATUS`: final, rejected, reserved, expired or pending (default: all but pending)")
-	command.Flags().StringVar(&query.Type, "type", "", "list this `TYPE` instead of transfers: return, recall or recall_refusal")
+	command.Flags().StringVar(&query.Type, "type", "", "list this `TYPE` instead of transfers: exchange, return, recall or recall_refusal")
 	command.Flags().StringVar(&query.Direction, "direction", "", "only this `DIRECTION`: outgoing or incoming")
 	command.Flags().StringVar(&query.Counterparty, "counterparty", "", "only those from or to `MEMBER`")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {
