@@ -17,24 +17,10 @@ func (v *ledgerView) readEntries(key protocol.OperationKey) (entries idEntries, 
 	return entries, v.err
 }
 
-// KeyPrefetcher is a Store whose look-ups are faster if it learns of them in advance.
-type KeyPrefetcher interface {
-	PrefetchKeys(keys []protocol.OperationKey)
-}
-
-// prefetchEntries prepares readEntries for the first ledger.PrefetchWindowSize operations. It affects no result.
-func (v *ledgerView) prefetchEntries(operations []protocol.Operation) {
-	prefetcher, canPrefetch := v.config.Store.(KeyPrefetcher)
-	if !canPrefetch {
-		return
-	}
-	operations = operations[:min(len(operations), ledger.PrefetchWindowSize)]
-	keys := make([]protocol.OperationKey, 0, 2*len(operations))
-	for index := range operations {
-		key := operations[index].GetKey()
-		keys = append(keys, key, key.ToggleExpiryMarker())
-	}
-	prefetcher.PrefetchKeys(keys)
+// IDScreener is a Store that can do the disk reads of ResolveID in advance, outside the machine.
+type IDScreener interface {
+	// ScreenIDs takes operations of one member, and affects no result. It is called concurrently.
+	ScreenIDs(operations []protocol.Operation)
 }
 
 // isEndedBy reports whether entry, which may be absent, is later than the one that attempt names.

@@ -85,7 +85,11 @@ func (s *Submission) IsComplete() bool { return s.admittedCount == len(s.operati
 
 // PrepareRows encodes, hashes and verifies the next operations. It may run concurrently with the machine.
 func (s *Submission) PrepareRows() {
-	for end := min(len(s.operations), s.admittedCount+MaxStepOperationCount); s.preparedCount < end; s.preparedCount++ {
+	end := min(len(s.operations), s.admittedCount+MaxStepOperationCount)
+	if screener, canScreen := s.machine.config.Store.(IDScreener); canScreen {
+		screener.ScreenIDs(s.operations[s.preparedCount:end])
+	}
+	for ; s.preparedCount < end; s.preparedCount++ {
 		result, operation, times := &s.Results[s.preparedCount], &s.operations[s.preparedCount], s.times
 		if result.Err == nil && operation.ExpiresAtMs == 0 && s.LimitDefaultExpiry != nil {
 			times.defaultExpiryMs, result.Err = s.LimitDefaultExpiry(operation, times.defaultExpiryMs)
@@ -108,9 +112,6 @@ func (s *Submission) selectMemoForm(operation protocol.Operation) protocol.Opera
 func (m *Machine) AdmitRows(s *Submission) {
 	start := s.admittedCount
 	for ; s.admittedCount < s.preparedCount; s.admittedCount++ {
-		if s.admittedCount%ledger.PrefetchWindowSize == 0 {
-			m.prefetchEntries(s.operations[s.admittedCount:])
-		}
 		result := &s.Results[s.admittedCount]
 		if result.Err != nil {
 			continue

@@ -30,10 +30,11 @@ const (
 // secret. An old vote log would let a signer contradict its later votes; without one it recovers first.
 var backedUpNames = []string{identityFileName, blocksDirectoryName, stateDirectoryName, outboxDirectoryName, snapshotDirectoryName}
 
-// isExcludedFromBackup reports whether a path in a data directory, with slashes, is outside backedUpNames.
+// isExcludedFromBackup reports whether a path in a data directory, with slashes, is outside backedUpNames, or is part of
+// an unfinished merge, which a restore could not verify.
 func isExcludedFromBackup(name string) bool {
 	entryName, _, _ := strings.Cut(name, "/")
-	return !slices.Contains(backedUpNames, entryName)
+	return !slices.Contains(backedUpNames, entryName) || durablefile.IsResumableFileName(name)
 }
 
 // isReservedName reports whether an entry of a data directory holds no data of the node.

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -33,8 +34,13 @@ func (d driver) TransmitEnvelope(envelope protocol.Envelope) {
 
 func (d driver) EnqueuePeerEvent(event consensus.Event) {
 	if received, isMessage := event.(consensus.MessageEvent); isMessage {
-		if message, hasBatches := received.Message.GetMessage().(*submission.BatchMessage); hasBatches {
+		switch message := received.Message.GetMessage().(type) {
+		case *submission.BatchMessage:
 			d.submissions.HandleBatches(received.From, message.Batches)
+		case *catchup.BlockResponse:
+			d.state.ScreenBlock(message.Block)
+		case *catchup.CertifiedBlockResponse:
+			d.state.ScreenBlock(message.Block)
 		}
 	}
 	select {

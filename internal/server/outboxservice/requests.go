@@ -62,6 +62,7 @@ func (s *Service) admitOperations(operations []protocol.Operation, options outbo
 func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, options outbox.SubmitOptions) []outbox.Result {
 	var results []outbox.Result
 	var synced outbox.Signal
+	summaryStore{s.config.Store}.ScreenIDs(batch.Operations)
 	s.runStep(func() {
 		results = s.machine.AdmitBatch(batch, options.Refusal, options.Authorize)
 		synced = s.machine.RequestSync(results, options.WaitTimeout)

@@ -55,10 +55,10 @@ type summaryStore struct{ Store }
 
 func (s summaryStore) GetHead() *ledger.Summary { return s.Store.GetHead().Summary }
 
-// PrefetchKeys implements outbox.KeyPrefetcher.
-func (s summaryStore) PrefetchKeys(keys []protocol.OperationKey) {
-	if prefetcher, canPrefetch := s.Store.(outbox.KeyPrefetcher); canPrefetch {
-		prefetcher.PrefetchKeys(keys)
+// ScreenIDs implements outbox.IDScreener.
+func (s summaryStore) ScreenIDs(operations []protocol.Operation) {
+	if screener, canScreen := s.Store.(outbox.IDScreener); canScreen {
+		screener.ScreenIDs(operations)
 	}
 }
 

@@ -42,7 +42,7 @@ const (
 )
 
 // workload generates diffs of 500-byte transfers between uniformly random accounts, which is the
-// worst case for every cache. It does not execute or hash them, so the Merkle hashes are zero.
+// worst case for every cache. It does not execute or hash them, so no balance changes and the Merkle hashes are zero.
 type workload struct {
 	ownAccountCount int // The first accounts belong to member 0.
 	network         *protocol.Network
@@ -111,7 +111,7 @@ func newWorkload(b *testing.B, ownAccountCount int) *workload {
 	require.NoError(b, errors.Join(err, getError(io.Copy(hasher, balances))))
 	hasher.Sum(genesis.BalancesHash[:0])
 	w.network = protocol.NewNetwork(genesis)
-	w.head = ledger.NewGenesisSummary(w.network, nil)
+	w.head = ledger.NewGenesisSummary(w.network, map[protocol.CurrencyCode]uint64{protocoltest.USD: uint64(*benchmarkAccountCount) * 1_000_000_00})
 	return w
 }
 
@@ -143,7 +143,6 @@ func (w *workload) runLookups(b *testing.B, state benchmarkState) {
 		if isConsumed || err != nil || !hasDebited || !hasCredited {
 			b.Fatalf("the look-ups of %+v: %v, %v, %v, %v", operation, isConsumed, err, hasDebited, hasCredited)
 		}
-		debited.Balance, credited.Balance = debited.Balance-1, credited.Balance+1
 		w.changes = append(w.changes, ledger.AccountChange{Member: operation.Member, Name: operation.DebitAccount, Account: debited},
 			ledger.AccountChange{Member: operation.Creditor, Name: operation.CreditAccount, Account: credited})
 	}
@@ -264,7 +263,7 @@ func runStoreBenchmark(b *testing.B, w *workload) {
 	}
 	b.ReportMetric(measureDuration(openStore).Seconds(), "genesis-s")
 	w.runTransfers(b, store)
-	b.ReportMetric(float64(store.ids.GetStatistics().StallCount+store.history.GetStallCount()), "stalls")
+	b.ReportMetric(float64(store.ids.GetStatistics().StallCount+store.history.GetIndexStatistics().StallCount), "stalls")
 	// The slowest restart is just before a savepoint.
 	for store.bytesSinceLastSavepoint < store.getSavepointInterval()*95/100 {
 		w.runCommit(b, store)

@@ -41,7 +41,7 @@ func (s *Store) Commit(diffs []*ledger.Diff, certificate *protocol.Certificate) 
 	location, err := s.writeCommit(record, diffs, certificate)
 	if err == nil {
 		head := Head{Summary: diffs[len(diffs)-1].Summary, Certificate: certificate}
-		err = s.applyCommit(record, location, head, func(index int) (iter.Seq[ledger.Entry], error) { return diffs[index].GetEntries(), nil })
+		err = s.applyCommit(record, location, head, s.accounts.Apply, func(index int) (iter.Seq[ledger.Entry], error) { return diffs[index].GetEntries(), nil })
 	}
 	if err != nil {
 		s.cancel(err)
@@ -158,7 +158,7 @@ func (s *Store) writeCommit(record *commitRecord, diffs []*ledger.Diff, certific
 type entrySource func(changeIndex int) (iter.Seq[ledger.Entry], error)
 
 // applyCommit updates the derived state with a durable commit and publishes head.
-func (s *Store) applyCommit(record *commitRecord, location recordlog.Location, head Head, getEntries entrySource) error {
+func (s *Store) applyCommit(record *commitRecord, location recordlog.Location, head Head, applyAccounts func([]ledger.AccountChange), getEntries entrySource) error {
 	previous := s.head.Load()
 	if err := s.updateHistoryFiles(record, previous.Height, getEntries); err != nil {
 		return err
@@ -177,7 +177,7 @@ func (s *Store) applyCommit(record *commitRecord, location recordlog.Location, h
 		}
 	}
 	for index := range record.changes {
-		s.accounts.Apply(record.changes[index].accounts)
+		applyAccounts(record.changes[index].accounts)
 		s.startCapture(record.changes[index].capturedSummary)
 		// Readers of earlier states never look beyond their own length, so the array is shared.
 		next.references = append(next.references, record.changes[index].Reference)

@@ -17,8 +17,14 @@ const maxEarlierEntryCount = 256
 func (s *Store) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error) {
 	// The coverage precedes the search, because the backfill adds entries before it shortens a gap.
 	isOwnMember := key.Member == s.config.Self
-	uncovered := s.GetCoverage().findUncoveredIDs(isOwnMember)
+	coverage := s.GetCoverage()
 	resolution := ledger.IDResolution{Key: key, IsPermanent: s.GetHead().Configuration.IsVersion4()}
+	if s.isDecidedByHistory(coverage, key.Member) {
+		if mayExist, err := s.history.MayHaveOwnID(key); !mayExist || err != nil {
+			return resolution, err
+		}
+	}
+	uncovered := coverage.findUncoveredIDs(isOwnMember)
 	missingEntry, unread, err := s.addKeyEntries(&resolution, key)
 	if err != nil || resolution.IsApplied() {
 		return resolution, err

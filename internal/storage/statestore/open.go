@@ -58,10 +58,11 @@ func FindRebuildTrigger(damagedName string) string {
 
 // limits are the sizes that tests reduce, to reach every code path with little data.
 type limits struct {
-	segmentSizeBytes            int
-	memtableEntryCount          int
-	minSavepointIntervalBytes   int
-	historyMemtableElementCount int // Zero selects the default.
+	segmentSizeBytes          int
+	memtableEntryCount        int
+	minSavepointIntervalBytes int
+	// Zero selects the default of these.
+	historyMemtableElementCount, historyLargeRunElementCount int
 }
 
 var defaultLimits = limits{
@@ -141,7 +142,7 @@ func (s *Store) openFiles() (err error) {
 	}
 	historyConfig := memberhistory.Config{
 		FS: fs, Directory: s.getPath(memberHistoryDirectory), Member: s.config.Self, References: references, MemtableElementCount: s.limits.historyMemtableElementCount,
-		CorrectSlot: s.readCorrectedSlot,
+		LargeRunElementCount: s.limits.historyLargeRunElementCount, CorrectSlot: s.readCorrectedSlot,
 	}
 	if err := s.repairHistory(historyConfig); err != nil {
 		return err
@@ -279,7 +280,7 @@ func (s *Store) replayRecord(location recordlog.Location, payload []byte) error 
 	if err != nil {
 		return err
 	}
-	return s.applyCommit(record, location, Head{summary, last.Certificate}, func(index int) (iter.Seq[ledger.Entry], error) {
+	return s.applyCommit(record, location, Head{summary, last.Certificate}, s.accounts.Replay, func(index int) (iter.Seq[ledger.Entry], error) {
 		chainRecord, err := s.readChainRecordAt(record.changes[index].location)
 		if err != nil {
 			return nil, err

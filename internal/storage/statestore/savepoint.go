@@ -28,6 +28,8 @@ const (
 	savepointFormatVersion = 1
 	// commitReplayCostBytes is the fixed cost of replaying a commit, in bytes of commit record.
 	commitReplayCostBytes = 4 << 10
+	// largeReplaySizeBytes of commit records take several seconds to replay.
+	largeReplaySizeBytes = 256 << 20
 )
 
 // savepointHead is the first frame of the savepoint file.
@@ -76,11 +78,11 @@ func (h *savepointHead) getLedgerSize() uint64 {
 	return h.certificate.Checkpoint.LedgerSize
 }
 
-// getSavepointInterval keeps the log to replay below about half of the image's size. Writing images
-// thus costs a constant per transfer, and a restart a constant per account.
+// getSavepointInterval keeps the log to replay below half of the image's size, and below an eighth of a large image. Writing images
+// thus costs a bounded amount per transfer, and a restart a constant per account.
 func (s *Store) getSavepointInterval() (sizeBytes int) {
 	imageSizeBytes := s.accounts.GetMemoryBytes() + s.GetHead().Records.CountRecords()*typicalRecordSizeBytes
-	return max(s.limits.minSavepointIntervalBytes, imageSizeBytes/2)
+	return max(s.limits.minSavepointIntervalBytes, min(imageSizeBytes/2, max(largeReplaySizeBytes, imageSizeBytes/8)))
 }
 
 func (s *Store) startSavepointIfDue() {

@@ -165,11 +165,6 @@ func (s *Store) PrefetchOperations(operations []*protocol.Operation) {
 	for _, operation := range operations {
 		keys = append(keys, operation.GetKey())
 	}
-	s.PrefetchKeys(keys)
-}
-
-// PrefetchKeys lets the cache misses of the next look-ups of keys overlap.
-func (s *Store) PrefetchKeys(keys []protocol.OperationKey) {
 	s.ids.Prefetch(keys)
 	runtime.KeepAlive(s)
 }

@@ -26,39 +26,37 @@ func (t *Table) WriteImage(output io.Writer) (digest uint64, _ error) {
 
 // ReadImage returns the table that WriteImage wrote.
 func ReadImage(input io.Reader) (*Table, error) {
-	return buildTable(func(table *Table) (err error) {
-		var frame []byte
-		for {
-			if frame, err = durablefile.ReadFrame(input, frame); err != nil || len(frame) == 0 {
-				return err
-			}
-			if err := table.appendFrame(frame); err != nil {
-				return err
-			}
+	b := newBuilder()
+	frame, err := durablefile.ReadFrame(input, nil)
+	for err == nil && len(frame) > 0 {
+		if err = b.appendFrame(frame); err == nil {
+			frame, err = durablefile.ReadFrame(input, frame)
 		}
-	})
+	}
+	return b.finishTable(err)
 }
 
 // appendFrame copies each span of records that share a shard at once.
-func (t *Table) appendFrame(frame []byte) error {
-	var current *shard
-	spanOffset := 0
+func (b *builder) appendFrame(frame []byte) error {
+	shardIndex, spanOffset, recordCount := 0, 0, 0
 	endSpan := func(offset int) {
-		if current != nil {
-			copy(current.extendRecords(offset-spanOffset), frame[spanOffset:])
+		if recordCount > 0 {
+			shard := b.openShard(shardIndex)
+			copy(shard.extendRecords(offset-spanOffset), frame[spanOffset:])
+			shard.count += recordCount
 		}
-		spanOffset = offset
+		spanOffset, recordCount = offset, 0
 	}
 	for offset := 0; offset < len(frame); offset += record(frame[offset:]).getSize() {
 		data := record(frame[offset:])
 		if len(data) < nameOffset || len(data) < data.getSize() {
 			return fmt.Errorf("%w: a frame ends with a partial account of %d bytes", durablefile.ErrCorrupt, len(data))
 		}
-		if next := t.getShard(data.getMember(), data.getName()); next != current {
+		if index := getShardIndex(data.getMember(), data.getName()); index != shardIndex {
 			endSpan(offset)
-			current = next
+			shardIndex = index
 		}
-		current.count++
+		recordCount++
 	}
 	endSpan(len(frame))
 	return nil

@@ -29,13 +29,13 @@ func (t *Table) Prefetch(operations []*protocol.Operation) {
 		probes = append(probes, t.newProbe(operation.Member, operation.DebitAccount), t.newProbe(operation.Creditor, operation.CreditAccount))
 	}
 	t.mutex.Lock()
-	t.prefetchGroup(probes)
+	t.prefetchGroup(probes, false)
 	t.mutex.Unlock()
 }
 
 // prefetchGroup loads all slots and then all records. No branch of these two passes depends on a
-// loaded value, so the processor issues their loads together. The caller holds the mutex.
-func (t *Table) prefetchGroup(probes []probe) {
+// loaded value, so the processor issues their loads together. The caller has exclusive use of the shards.
+func (t *Table) prefetchGroup(probes []probe, isForUpdate bool) {
 	var sum uint32
 	for _, current := range probes {
 		if slots := current.shard.slots; len(slots) > 0 {
@@ -46,10 +46,13 @@ func (t *Table) prefetchGroup(probes []probe) {
 	for index, current := range probes {
 		candidates[index], _ = current.shard.findCandidate(current.hash, current.shard.getHomeIndex(current.hash))
 	}
-	for _, candidate := range candidates[:len(probes)] {
+	for index, candidate := range candidates[:len(probes)] {
 		if candidate != nil {
 			sum += uint32(candidate[0]) + uint32(candidate[min(prefetchedRecordBytes, len(candidate))-1])
+			if shard := probes[index].shard; isForUpdate {
+				sum += shard.checksums[shard.getOffset(candidate)/checksumBlockSizeBytes]
+			}
 		}
 	}
-	t.prefetchSum = sum
+	t.prefetchSum.Store(sum)
 }

@@ -4,17 +4,13 @@
 package accounttable
 
 import (
-	"cmp"
 	"encoding/binary"
-	"fmt"
 	"hash/maphash"
 	"iter"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -36,53 +32,7 @@ type Table struct {
 	shards      [shardCount]shard
 	nameIndexes map[protocol.MemberIndex]*nameIndex
 	// prefetchSum keeps the compiler from removing the loads of prefetchGroup.
-	prefetchSum uint32
-}
-
-// DuplicateError reports an account that was given to Build twice.
-type DuplicateError struct {
-	Member protocol.MemberIndex
-	Name   string
-}
-
-func (e *DuplicateError) Error() string {
-	return fmt.Sprintf("account %q of member %d occurs twice", e.Name, e.Member)
-}
-
-// Build returns a table of the accounts that load adds.
-func Build(load func(addAccount func(ledger.AccountChange)) error) (*Table, error) {
-	return buildTable(func(table *Table) error {
-		return load(func(change ledger.AccountChange) {
-			table.getShard(change.Member, change.Name).appendRecord(change.Member, change.Name, change.Account)
-		})
-	})
-}
-
-// buildTable returns a table of the records that load appends to its shards. It computes their checksums and indexes
-// afterwards, on every core and one shard at a time, which stays in the processor's cache.
-func buildTable(load func(*Table) error) (*Table, error) {
-	table := &Table{seed: maphash.MakeSeed()}
-	err := load(table)
-	var workers errgroup.Group
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	var errs [shardCount]error
-	for index := 0; index < shardCount && err == nil; index++ {
-		workers.Go(func() error {
-			shard := &table.shards[index]
-			shard.checksums = computeChecksums(shard.records)
-			if duplicate := shard.rebuildIndex(table); duplicate != nil {
-				errs[index] = &DuplicateError{duplicate.getMember(), string(duplicate.getName())}
-			}
-			table.count.Add(int64(shard.count))
-			table.recordBytes.Add(int64(len(shard.records)))
-			return nil
-		})
-	}
-	if err = cmp.Or(err, workers.Wait(), cmp.Or(errs[:]...)); err != nil {
-		table.Release()
-		return nil, err
-	}
-	return table, nil
+	prefetchSum atomic.Uint32
 }
 
 // computeHash returns a hash whose low half goes into the slot, and whose high half selects the slot.
@@ -90,14 +40,18 @@ func (t *Table) computeHash(member protocol.MemberIndex, name []byte) uint64 {
 	return maphash.Bytes(t.seed, name) ^ maphash.Comparable(t.seed, uint32(member))
 }
 
-// getShard uses no secret, so that every node has the same records in a shard. A member can thus aim
+// getShardIndex uses no secret, so that every node has the same records in a shard. A member can thus aim
 // its names at one shard, which lengthens that shard's copies but not its look-ups.
-func (t *Table) getShard(member protocol.MemberIndex, name []byte) *shard {
+func getShardIndex(member protocol.MemberIndex, name []byte) int {
 	hash := uint64(member)
 	for _, character := range name {
 		hash = hash*31 + uint64(character)
 	}
-	return &t.shards[hash*0x9e3779b97f4a7c15>>32*shardCount>>32]
+	return int(hash * 0x9e3779b97f4a7c15 >> 32 * shardCount >> 32)
+}
+
+func (t *Table) getShard(member protocol.MemberIndex, name []byte) *shard {
+	return &t.shards[getShardIndex(member, name)]
 }
 
 // Get returns an account.
@@ -121,11 +75,42 @@ func (t *Table) Apply(changes []ledger.AccountChange) {
 			probes[index] = t.newProbe(group[index].Member, group[index].Name)
 		}
 		t.mutex.Lock()
-		t.prefetchGroup(probes[:len(group)])
-		for index := range group {
-			t.setAccount(probes[index].shard, probes[index].hash, &group[index])
-		}
+		t.applyGroup(probes[:len(group)], group)
 		t.mutex.Unlock()
+	}
+}
+
+// Replay is Apply on every core, for a table that nothing else uses yet.
+func (t *Table) Replay(changes []ledger.AccountChange) {
+	const minWorkerChangeCount = 4 * prefetchGroupSize
+	workerCount := min(runtime.GOMAXPROCS(0), len(changes)/minWorkerChangeCount)
+	if workerCount < 2 {
+		t.Apply(changes)
+		return
+	}
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() { // A shard has one worker, so its records keep their order.
+			probes, group := make([]probe, 0, prefetchGroupSize), make([]ledger.AccountChange, 0, prefetchGroupSize)
+			for _, change := range changes {
+				if getShardIndex(change.Member, change.Name)%workerCount != worker {
+					continue
+				}
+				if probes, group = append(probes, t.newProbe(change.Member, change.Name)), append(group, change); len(group) == prefetchGroupSize {
+					t.applyGroup(probes, group)
+					probes, group = probes[:0], group[:0]
+				}
+			}
+			t.applyGroup(probes, group)
+		})
+	}
+	workers.Wait()
+}
+
+func (t *Table) applyGroup(probes []probe, changes []ledger.AccountChange) {
+	t.prefetchGroup(probes, true)
+	for index := range changes {
+		t.setAccount(probes[index].shard, probes[index].hash, &changes[index])
 	}
 }
 

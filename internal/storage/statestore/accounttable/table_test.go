@@ -106,9 +106,10 @@ func FuzzDecodeRecords(f *testing.F) {
 	f.Add([]byte("12345678abcd\x03usd"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		sizeBytes := 0
-		table := &Table{}
+		table := newBuilder()
 		defer table.Release()
 		err := table.appendFrame(data)
+		_ = table.workers.Wait()
 		for index := range table.shards {
 			sizeBytes += len(table.shards[index].records)
 		}

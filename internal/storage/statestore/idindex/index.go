@@ -275,6 +275,9 @@ func (i *Index) Flush() error {
 	return i.err
 }
 
+// WaitForTasks returns once no flush or merge runs. It must not overlap with Add.
+func (i *Index) WaitForTasks() { i.tasks.Wait() }
+
 // GetLedgerSize returns the position after the last one that the index has.
 func (i *Index) GetLedgerSize() uint64 {
 	i.mutex.Lock()
@@ -326,7 +329,7 @@ func (i *Index) GetStatistics() Statistics {
 func (i *Index) Close() (err error) {
 	i.recordFailure(os.ErrClosed)
 	i.cancel()
-	i.tasks.Wait()
+	i.WaitForTasks()
 	var runs []*run
 	var memtables []*memtable
 	i.updateRuns(func() {

@@ -42,7 +42,7 @@ func (m *merge) planFiltersLocked() {
 			wordCounts[class] += filter.BlockCount * filter.WordCount
 			blockCounts[class] += filter.BlockCount
 		}
-		datedCount += input.datedCount
+		datedCount += min(input.datedCount, input.Positions.getCount())
 	}
 	if writer.planFilters(datedCount); writer.Version == formatVersion1 {
 		return

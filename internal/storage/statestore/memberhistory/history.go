@@ -47,6 +47,8 @@ type Config struct {
 	References References
 	// CorrectSlot, unless nil, returns the true slot of the entry that the log has at position with slot.
 	CorrectSlot func(position uint64, slot protocol.Slot) (protocol.Slot, error)
+	// LargeRunElementCount is that of keyindex.Config.
+	LargeRunElementCount int
 	// MemtableElementCount is that of keyindex.Config. Zero selects the default.
 	MemtableElementCount int
 }
@@ -77,7 +79,7 @@ func Open(config Config) (*History, error) {
 	}
 	index, err := keyindex.Open(keyindex.Config{
 		FS: fs, Directory: fs.PathJoin(config.Directory, IndexDirectory), Scheme: fmt.Sprintf("%d/%s", keySchemeVersion, config.References.Version),
-		MemtableElementCount: cmp.Or(config.MemtableElementCount, defaultMemtableElementCount), SyncLog: log.Sync,
+		MemtableElementCount: cmp.Or(config.MemtableElementCount, defaultMemtableElementCount), LargeRunElementCount: config.LargeRunElementCount, SyncLog: log.Sync,
 	})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -174,15 +176,13 @@ func (h *History) StartIndexing() error {
 }
 
 func (h *History) indexRecordLocked(stored *record, references []string, location recordlog.Location) error {
-	h.keys = h.appendKeys(h.keys[:0], stored, references)
-	return h.index.Add(h.keys, stored.EndPosition-1, location)
+	var maxTimeMs uint64
+	h.keys, maxTimeMs = h.appendOwnIDKeys(h.appendKeys(h.keys[:0], stored, references), stored, true)
+	return h.index.Add(h.keys, maxTimeMs, stored.EndPosition-1, location)
 }
 
 // GetLedgerSize returns the number of ledger entries that the history covers, including its gaps.
 func (h *History) GetLedgerSize() uint64 { return h.ledgerSize.Load() }
-
-// GetStallCount returns the number of writes that waited for a flush of the index.
-func (h *History) GetStallCount() uint64 { return h.index.GetStallCount() }
 
 // Add appends the member's part of the next chain block: its entries, the accounts that they post to
 // and the ledger size after them. It skips the positions that the history covers.

@@ -1,7 +1,8 @@
 // Package keyindex maps hashed keys to the records of a log, ordered by ledger position.
 //
-// A full memtable becomes an immutable run file, and runs merge in the background. Memory holds two
-// memtables and one page per run. The index has no log of its own: after a restart its owner adds
+// A full memtable becomes an immutable run file, and runs merge in the background. Memory holds two memtables, one
+// page per run and a Bloom filter of each small run. One file summarizes the keys of all large runs, so the search for an absent
+// key reads about one page, whatever the size of the index. The index has no log of its own: after a restart its owner adds
 // again the records that follow GetLastLocation.
 package keyindex
 
@@ -20,10 +21,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
-// mergeRunCount runs of one tier merge into one of the next, so an element is rewritten once per
-// quadrupling of the index.
-const mergeRunCount = 4
-
 // Config configures an Index.
 type Config struct {
 	FS        vfs.FS
@@ -32,6 +29,10 @@ type Config struct {
 	Scheme string
 	// MemtableElementCount is the size at which a memtable is flushed. If the previous flush is still running, Add waits.
 	MemtableElementCount int
+	// LargeRunElementCount is the size from which the summary replaces the filter of a run. Zero selects the default.
+	LargeRunElementCount int
+	// CheckpointIntervalBytes is that of durablefile.ResumableFile.
+	CheckpointIntervalBytes int
 	// SyncLog makes every added record durable. A run never refers to any other.
 	SyncLog func() error
 }
@@ -59,10 +60,10 @@ type Query struct {
 
 // Index is an open index. One goroutine at a time calls Add; any may call the other methods.
 type Index struct {
-	config        Config
-	hashKey       [2]uint64
-	lastRunNumber atomic.Uint64
-	stallCount    atomic.Uint64
+	config                      Config
+	hashKey                     [2]uint64
+	lastFileNumber, searchCount atomic.Uint64
+	stallCount                  atomic.Uint64
 
 	// ctx ends at Close or at the first failed task, which is then its cause.
 	ctx           context.Context
@@ -71,12 +72,24 @@ type Index struct {
 
 	memtableMutex  sync.Mutex
 	active, frozen *memtable // frozen is empty unless it is being flushed.
+	absences       [absenceSlotCount]absence
+	// added describes the elements so far. Only the goroutine of Add uses it.
+	added progress
 
 	// A change of runs needs both mutexes, in this order. Look-ups hold runsMutex during their reads.
 	manifestMutex sync.Mutex
 	runsMutex     sync.RWMutex
 	runs          []*run
-	lastLocation  recordlog.Location // Of the last record in runs.
+	flushed       progress // Describes the elements in runs.
+	summary       summary
+	lastSequence  uint64 // Of the runs.
+	isSummarizing bool   // Guarded by manifestMutex.
+}
+
+// progress describes a prefix of the added elements, and becomes durable together with it.
+type progress struct {
+	lastLocation recordlog.Location
+	ownerState   []byte
 }
 
 // HashKey returns the hash by which the index knows key. The hash function is secret, because other
@@ -87,17 +100,32 @@ func (i *Index) HashKey(key []byte) uint64 { return siphash.Hash(i.hashKey[0], i
 func (i *Index) GetLastLocation() recordlog.Location {
 	i.runsMutex.RLock()
 	defer i.runsMutex.RUnlock()
-	return i.lastLocation
+	return i.flushed.lastLocation
 }
 
-// GetStallCount returns the number of calls of Add that waited for a flush.
-func (i *Index) GetStallCount() uint64 { return i.stallCount.Load() }
+// GetOwnerState returns the last argument of SetOwnerState, or after Open the last durable one. It must not overlap with Add.
+func (i *Index) GetOwnerState() []byte { return i.added.ownerState }
 
-// Add adds the keys of the next record of the log. No two records have the same position.
-func (i *Index) Add(keys []uint64, position uint64, location recordlog.Location) error {
+// SetOwnerState sets a value that becomes durable with the keys that were added before it. It must not overlap with Add.
+func (i *Index) SetOwnerState(state []byte) { i.added.ownerState = state }
+
+// Flush makes the added keys and the owner's state durable. It must not overlap with Add.
+func (i *Index) Flush() error {
+	i.startFlush()
+	i.flush.Wait()
+	return context.Cause(i.ctx)
+}
+
+// Add adds keys of the next record of the log, or of one that was added before. No two records have the same position.
+// time is for MayContain, and may be 0.
+func (i *Index) Add(keys []uint64, time, position uint64, location recordlog.Location) error {
+	if location.Compare(i.added.lastLocation) > 0 {
+		i.added.lastLocation = location
+	}
 	i.memtableMutex.Lock()
 	if len(keys) > 0 {
 		i.active.addRecord(keys, position, location)
+		i.active.maxTime = max(i.active.maxTime, time)
 	}
 	isFull, isFlushing := len(i.active.elements) >= i.config.MemtableElementCount, len(i.frozen.elements) > 0
 	i.memtableMutex.Unlock()
@@ -105,21 +133,21 @@ func (i *Index) Add(keys []uint64, position uint64, location recordlog.Location)
 		if isFlushing {
 			i.stallCount.Add(1)
 		}
-		i.startFlush(location)
+		i.startFlush()
 	}
 	return context.Cause(i.ctx)
 }
 
-func (i *Index) startFlush(lastLocation recordlog.Location) {
+func (i *Index) startFlush() {
 	i.flush.Wait()
 	if i.ctx.Err() != nil {
 		return
 	}
 	i.memtableMutex.Lock()
 	defer i.memtableMutex.Unlock()
-	full := i.active
+	full, added := i.active, i.added
 	i.active, i.frozen = i.frozen, full
-	i.startTask(&i.flush, func() error { return i.flushMemtable(full, lastLocation) })
+	i.startTask(&i.flush, func() error { return i.flushMemtable(full, added) })
 }
 
 func (i *Index) startTask(group *sync.WaitGroup, task func() error) {
@@ -130,13 +158,22 @@ func (i *Index) startTask(group *sync.WaitGroup, task func() error) {
 	})
 }
 
-func (i *Index) flushMemtable(table *memtable, lastLocation recordlog.Location) error {
+func (i *Index) flushMemtable(table *memtable, added progress) (err error) {
 	if err := i.config.SyncLog(); err != nil {
 		return err
 	}
-	written, err := i.writeRun(0, table.iterateSorted())
+	var written *run
+	if len(table.elements) > 0 {
+		writer := i.newRunWriter(runDescriptor{number: i.lastFileNumber.Add(1), maxTime: table.maxTime})
+		written, err = i.writeRun(writer, func() error {
+			for element := range table.iterateSorted() {
+				writer.addElement(element)
+			}
+			return nil
+		})
+	}
 	if err == nil {
-		err = i.replaceRuns(nil, written, lastLocation)
+		err = i.replaceRuns(nil, written, &added)
 	}
 	if err != nil {
 		return err
@@ -147,74 +184,40 @@ func (i *Index) flushMemtable(table *memtable, lastLocation recordlog.Location) 
 	return nil
 }
 
-func (i *Index) mergeRuns(inputs []*run) error {
-	merged, err := i.writeRun(inputs[0].tier+1, iterateMerged(inputs))
-	if err == nil {
-		err = i.replaceRuns(inputs, merged, recordlog.Location{})
-	}
-	if err != nil {
-		return err
-	}
-	for _, input := range inputs {
-		err = errors.Join(err, input.file.Close(), i.config.FS.Remove(input.path))
-	}
-	return err
-}
-
-// replaceRuns durably replaces inputs by output, and starts the merges that are then due. Each has its own
-// goroutine, so small runs do not accumulate behind a large merge. A zero lastLocation keeps the current one.
-func (i *Index) replaceRuns(inputs []*run, output *run, lastLocation recordlog.Location) error {
+// replaceRuns durably replaces inputs by output, and starts the tasks that are then due. output and flushed may be nil.
+func (i *Index) replaceRuns(inputs []*run, output *run, flushed *progress) error {
 	i.manifestMutex.Lock()
 	defer i.manifestMutex.Unlock()
 	runs := slices.DeleteFunc(slices.Clone(i.runs), func(candidate *run) bool { return slices.Contains(inputs, candidate) })
-	runs, lastLocation = append(runs, output), cmp.Or(lastLocation, i.lastLocation)
-	if err := i.writeManifest(runs, lastLocation); err != nil {
-		return errors.Join(err, output.file.Close())
+	if output != nil {
+		output.sequence, runs = i.lastSequence+1, append(runs, output)
+	}
+	next := i.getManifestLocked(runs)
+	next.progress = *cmp.Or(flushed, &i.flushed)
+	if err := i.writeManifest(next); err != nil {
+		if output != nil {
+			err = errors.Join(err, output.releaseResources())
+		}
+		return err
 	}
 	i.runsMutex.Lock()
-	i.runs, i.lastLocation = runs, lastLocation
+	i.runs, i.flushed = runs, next.progress
+	i.lastSequence++
 	i.runsMutex.Unlock()
-	due := slices.DeleteFunc(slices.Clone(runs), func(candidate *run) bool { return candidate.isMerging || candidate.tier != output.tier })
-	if len(due) >= mergeRunCount {
-		for _, input := range due {
-			input.isMerging = true
-		}
-		i.startTask(&i.merges, func() error { return i.mergeRuns(due) })
-	}
+	i.startDueTasksLocked()
 	return nil
 }
 
-// Find returns one element per record that query selects. A hash collision can add a record without the key.
-func (i *Index) Find(query Query) (matches []Element, err error) {
-	// The memtables come first: a flush that ends in between has added its run by then.
-	i.memtableMutex.Lock()
-	matches = i.frozen.appendMatches(i.active.appendMatches(nil, &query), &query)
-	i.memtableMutex.Unlock()
-	i.runsMutex.RLock()
-	defer i.runsMutex.RUnlock()
-	if err := context.Cause(i.ctx); err != nil {
-		return nil, err
-	}
-	for _, current := range i.runs {
-		for _, key := range query.Keys {
-			if matches, err = current.appendMatches(matches, &current.root, key, &query, len(matches)+query.Limit); err != nil {
-				return nil, err
-			}
-		}
-	}
-	slices.SortFunc(matches, func(left, right Element) int { return cmp.Compare(left.Position, right.Position) })
-	matches = slices.CompactFunc(matches, func(left, right Element) bool { return left.Position == right.Position })
-	if query.IsDescending {
-		slices.Reverse(matches)
-	}
-	return matches[:min(len(matches), query.Limit)], nil
-}
-
-// Close abandons the memtables and the merges in progress. It must not overlap with Add.
-func (i *Index) Close() error {
-	i.cancel(os.ErrClosed)
+// WaitForTasks returns once nothing runs in the background. It must not overlap with Add.
+func (i *Index) WaitForTasks() {
 	i.flush.Wait()
 	i.merges.Wait()
+}
+
+// Close abandons the memtables, and leaves the tasks in progress to the next Open. It must not overlap with Add.
+func (i *Index) Close() error {
+	i.cancel(os.ErrClosed)
+	i.WaitForTasks()
 	return i.closeRuns()
 }
 
@@ -222,8 +225,9 @@ func (i *Index) closeRuns() (err error) {
 	i.runsMutex.Lock()
 	defer i.runsMutex.Unlock()
 	for _, current := range i.runs {
-		err = errors.Join(err, current.file.Close())
+		err = errors.Join(err, current.releaseResources())
 	}
-	i.runs = nil
+	err = errors.Join(err, i.summary.closeFile())
+	i.runs, i.summary = nil, summary{}
 	return err
 }

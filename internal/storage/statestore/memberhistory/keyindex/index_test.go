@@ -29,7 +29,7 @@ func TestQueriesMatchAScanAcrossMergesAndRestarts(t *testing.T) {
 		requireNoError(err)
 		for number := index.GetLastLocation().Offset; number < uint32(endIndex); number++ {
 			position := uint64(positions[number])
-			requireNoError(index.Add(listKeys(position), position, recordlog.Location{Offset: number + 1}))
+			requireNoError(index.Add(listKeys(position), 0, position, recordlog.Location{Offset: number + 1}))
 			isAdded[position] = true
 		}
 		for range 100 {

@@ -16,6 +16,7 @@ const bucketBitCount = 16
 type memtable struct {
 	records  []memtableRecord
 	elements []memtableElement
+	maxTime  uint64
 	heads    [1 << bucketBitCount]link
 }
 
@@ -63,8 +64,16 @@ func (m *memtable) addRecord(keys []uint64, position uint64, location recordlog.
 
 // removeAll keeps the memory for the next elements.
 func (m *memtable) removeAll() {
-	m.records, m.elements = m.records[:0], m.elements[:0]
+	m.records, m.elements, m.maxTime = m.records[:0], m.elements[:0], 0
 	clear(m.heads[:])
+}
+
+func (m *memtable) hasKey(key uint64) bool {
+	current := *m.getHead(key)
+	for current != 0 && m.elements[current-1].key != key {
+		current = m.elements[current-1].next
+	}
+	return current != 0
 }
 
 // appendMatches appends every element within the keys and positions of query, in any order.
@@ -105,8 +114,8 @@ func (m *memtable) compareElements(left, right memtableElement) int {
 	return cmp.Compare(m.records[left.recordIndex].position, m.records[right.recordIndex].position)
 }
 
-func (m *memtable) iterateSorted() iter.Seq2[Element, error] {
-	return func(yield func(Element, error) bool) {
+func (m *memtable) iterateSorted() iter.Seq[Element] {
+	return func(yield func(Element) bool) {
 		sorted, bucketEnds := m.sortByBucket()
 		var start int32
 		for _, end := range bucketEnds {
@@ -114,7 +123,7 @@ func (m *memtable) iterateSorted() iter.Seq2[Element, error] {
 			start = end
 		}
 		for index := range sorted {
-			if !yield(m.expandElement(&sorted[index]), nil) {
+			if !yield(m.expandElement(&sorted[index])) {
 				return
 			}
 		}

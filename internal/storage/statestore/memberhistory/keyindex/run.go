@@ -1,39 +1,29 @@
 package keyindex
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
-	"iter"
+	"math"
 	"slices"
 	"sort"
-	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/bloom"
 )
 
 // A run file is an immutable B-tree whose pages follow their children, so the root is the last page.
 // An element of an interior page is the last element of a child, with the child's index as its offset.
 const (
-	pageSizeBytes       = 4096
 	elementSizeBytes    = 28
-	pageChecksumOffset  = pageSizeBytes - 4
 	pageHeightOffset    = pageChecksumOffset - 1
 	pageCountOffset     = pageHeightOffset - 1
 	maxPageElementCount = pageCountOffset / elementSizeBytes
-	streamBufferBytes   = 32 * pageSizeBytes
 )
 
-var (
-	byteOrder = binary.LittleEndian
-	pagePool  = sync.Pool{New: func() any { return new(page) }}
-)
-
-type page [pageSizeBytes]byte
+var byteOrder = binary.LittleEndian
 
 func (p *page) getCount() int { return int(p[pageCountOffset]) }
 func (p *page) isLeaf() bool  { return p[pageHeightOffset] == 0 }
@@ -63,44 +53,39 @@ func (p *page) searchElement(target Element) int {
 type runDescriptor struct {
 	number, pageCount uint64
 	tier              uint64 // The number of merges that the elements have passed through.
+	maxTime           uint64 // The highest argument of Add for the elements.
+	isSummarized      bool   // The summary has every key.
 }
 
 func (d runDescriptor) getFileName() string { return fmt.Sprintf("%010d.run", d.number) }
 
-func (d runDescriptor) computeChecksum(pageIndex uint64, p *page) uint32 {
-	return durablefile.ComputeChecksum(d.number<<44+pageIndex, p[:pageChecksumOffset])
-}
+func (d runDescriptor) getMaxElementCount() uint64 { return d.pageCount * maxPageElementCount }
 
-// run is an open run file. Only its root is in memory.
+// run is an open run file. Only its root and its filter are in memory.
 type run struct {
 	runDescriptor
-	path      string
-	file      vfs.File
-	root      page
-	isMerging bool // Guarded by Index.manifestMutex.
+	pageFile
+	root     page
+	sequence uint64        // Numbers the runs in the order in which look-ups began to search them, from 1 on.
+	filter   *bloom.Filter // Nil if the run is summarized, or until the filter is built.
+	isBusy   bool          // A task reads the run. Guarded by Index.manifestMutex.
 }
 
 func (i *Index) openRun(descriptor runDescriptor) (opened *run, err error) {
-	opened = &run{runDescriptor: descriptor, path: i.getPath(descriptor.getFileName())}
-	if opened.file, err = i.config.FS.Open(opened.path); err != nil {
+	opened = &run{runDescriptor: descriptor}
+	if opened.pageFile, err = i.openPageFile(descriptor.getFileName(), descriptor.number); err != nil {
 		return nil, err
 	}
 	if err := opened.readPage(descriptor.pageCount-1, &opened.root); err != nil {
-		opened.file.Close()
-		return nil, err
+		return nil, errors.Join(err, opened.closeFile())
 	}
 	return opened, nil
 }
 
-func (r *run) readPage(pageIndex uint64, p *page) error {
-	_, err := r.file.ReadAt(p[:], int64(pageIndex*pageSizeBytes))
-	if err == nil && byteOrder.Uint32(p[pageChecksumOffset:]) != r.computeChecksum(pageIndex, p) {
-		err = fmt.Errorf("%w: page %d fails its checksum", durablefile.ErrCorrupt, pageIndex)
-	}
-	if err != nil {
-		return durablefile.NewPathError("read", r.path, durablefile.ClassifyReadError(err))
-	}
-	return nil
+// releaseResources frees a run that look-ups can no longer reach.
+func (r *run) releaseResources() error {
+	r.filter.Release()
+	return r.closeFile()
 }
 
 // appendMatches appends the elements of key below p that query selects, until matches has maxCount.
@@ -134,56 +119,85 @@ func (r *run) appendMatches(matches []Element, p *page, key uint64, query *Query
 
 // runWriter writes elements that arrive in order. It holds one incomplete page per height.
 type runWriter struct {
-	runDescriptor
-	output *bufio.Writer // Keeps its first error.
-	pages  []*page
+	pageWriter
+	descriptor runDescriptor
+	pages      []*page
+	last       Element // No record has the zero Location.
 }
 
-func (w *runWriter) addElement(height int, element Element) {
+func (i *Index) newRunWriter(descriptor runDescriptor) *runWriter {
+	return &runWriter{pageWriter: i.newPageWriter(descriptor.number, descriptor.getFileName()), descriptor: descriptor}
+}
+
+func (w *runWriter) appendTo(buffer []byte) []byte {
+	buffer = appendUints(buffer, w.pageCount, uint64(len(w.pages)))
+	for _, incomplete := range w.pages {
+		buffer = append(buffer, incomplete[:]...)
+	}
+	return buffer
+}
+
+func (w *runWriter) readState(reader *codec.Reader) {
+	w.pageCount = reader.ReadUint("page count")
+	for height := range reader.ReadCount("height", math.MaxUint8) {
+		w.pages = append(w.pages, new(page))
+		reader.ReadInto(w.pages[height][:])
+	}
+	if len(w.pages) > 0 && reader.GetError() == nil {
+		w.last = w.pages[0].getElement(w.pages[0].getCount() - 1)
+	}
+}
+
+// addElement omits repeats, which would count toward the limit of a query and so hide later elements.
+func (w *runWriter) addElement(element Element) {
+	if element != w.last {
+		w.addAtHeight(0, element)
+	}
+	w.last = element
+}
+
+func (w *runWriter) addAtHeight(height int, element Element) {
 	if height == len(w.pages) {
 		w.pages = append(w.pages, &page{pageHeightOffset: byte(height)})
 	}
 	if w.pages[height].getCount() == maxPageElementCount {
-		w.addElement(height+1, w.writePage(w.pages[height]))
+		w.addAtHeight(height+1, w.finishPage(w.pages[height]))
 	}
 	w.pages[height].appendElement(element)
 }
 
-// writePage writes and empties p, and returns the element for its parent.
-func (w *runWriter) writePage(p *page) Element {
+// finishPage writes and empties p, and returns the element for its parent.
+func (w *runWriter) finishPage(p *page) Element {
 	reference := p.getElement(p.getCount() - 1)
 	reference.Location = recordlog.Location{Offset: uint32(w.pageCount)}
-	byteOrder.PutUint32(p[pageChecksumOffset:], w.computeChecksum(w.pageCount, p))
-	_, _ = w.output.Write(p[:])
-	w.pageCount++
+	w.writePage(p)
 	clear(p[:pageHeightOffset])
 	return reference
 }
 
-// writeRun writes and opens a run of elements, which are sorted and not empty.
-func (i *Index) writeRun(tier uint64, elements iter.Seq2[Element, error]) (*run, error) {
-	writer := &runWriter{runDescriptor: runDescriptor{number: i.lastRunNumber.Add(1), tier: tier}}
-	err := durablefile.ReplaceInBackground(i.ctx, i.config.FS, i.getPath(writer.getFileName()), func(output io.Writer) error {
-		writer.output = bufio.NewWriterSize(output, streamBufferBytes)
-		for element, err := range elements {
-			if err == nil {
-				err = i.ctx.Err()
-			}
-			if err != nil {
-				return err
-			}
-			writer.addElement(0, element)
+// writeRun writes and opens a run of the elements that produce adds to writer, which are at least one.
+func (i *Index) writeRun(writer *runWriter, produce func() error) (*run, error) {
+	if err := writer.writeFile(i.ctx, func() error {
+		if err := produce(); err != nil {
+			return err
 		}
 		for height := 0; height < len(writer.pages)-1; height++ {
-			writer.addElement(height+1, writer.writePage(writer.pages[height]))
+			writer.addAtHeight(height+1, writer.finishPage(writer.pages[height]))
 		}
-		writer.writePage(writer.pages[len(writer.pages)-1])
-		return writer.output.Flush()
-	})
+		writer.finishPage(writer.pages[len(writer.pages)-1])
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	writer.descriptor.pageCount = writer.pageCount
+	written, err := i.openRun(writer.descriptor)
 	if err != nil {
 		return nil, err
 	}
-	return i.openRun(writer.runDescriptor)
+	if written.filter, err = i.buildFilter(written); err != nil {
+		return nil, errors.Join(err, written.closeFile())
+	}
+	return written, nil
 }
 
 // runCursor reads the elements of a run in order.
@@ -193,6 +207,19 @@ type runCursor struct {
 	page          page
 	nextPageIndex uint64
 	nextIndex     int
+}
+
+// seekElement makes the next element the first that does not precede target.
+func (c *runCursor) seekElement(target Element) error {
+	c.page, c.nextPageIndex = c.run.root, c.run.pageCount
+	for c.nextIndex = c.page.searchElement(target); !c.page.isLeaf() && c.nextIndex < c.page.getCount(); c.nextIndex = c.page.searchElement(target) {
+		childIndex := uint64(c.page.getElement(c.nextIndex).Location.Offset)
+		if err := c.run.readPage(childIndex, &c.page); err != nil {
+			return err
+		}
+		c.nextPageIndex = childIndex + 1
+	}
+	return nil
 }
 
 func (c *runCursor) advanceElement() (hasElement bool, _ error) {
@@ -210,27 +237,35 @@ func (c *runCursor) advanceElement() (hasElement bool, _ error) {
 	return true, nil
 }
 
-// iterateMerged yields the elements of runs in order, or ends with an error.
-func iterateMerged(runs []*run) iter.Seq2[Element, error] {
-	return func(yield func(Element, error) bool) {
-		cursors := make([]*runCursor, len(runs))
-		for index, input := range runs {
-			cursors[index] = &runCursor{run: input}
-			if _, err := cursors[index].advanceElement(); err != nil {
-				yield(Element{}, err)
-				return
-			}
-		}
-		for len(cursors) > 0 {
-			lowest := slices.MinFunc(cursors, func(left, right *runCursor) int { return compareElements(left.element, right.element) })
-			element := lowest.element
-			hasElement, err := lowest.advanceElement()
-			if !yield(element, err) || err != nil {
-				return
-			}
-			if !hasElement {
-				cursors = slices.DeleteFunc(cursors, func(cursor *runCursor) bool { return cursor == lowest })
-			}
+// mergeCursor reads the elements of several runs in order.
+type mergeCursor struct {
+	cursors []*runCursor // Those that have an element.
+	lowest  *runCursor
+}
+
+// newMergeCursor starts at the first element that does not precede first.
+func newMergeCursor(runs []*run, first Element) (*mergeCursor, error) {
+	merged := &mergeCursor{}
+	for _, input := range runs {
+		merged.lowest = &runCursor{run: input}
+		merged.cursors = append(merged.cursors, merged.lowest)
+		if err := cmp.Or(merged.lowest.seekElement(first), merged.advanceElement()); err != nil {
+			return nil, err
 		}
 	}
+	return merged, nil
+}
+
+func (m *mergeCursor) hasElement() bool    { return len(m.cursors) > 0 }
+func (m *mergeCursor) getElement() Element { return m.lowest.element }
+
+func (m *mergeCursor) advanceElement() error {
+	hasElement, err := m.lowest.advanceElement()
+	if !hasElement {
+		m.cursors = slices.DeleteFunc(m.cursors, func(cursor *runCursor) bool { return cursor == m.lowest })
+	}
+	if len(m.cursors) > 0 {
+		m.lowest = slices.MinFunc(m.cursors, func(left, right *runCursor) int { return compareElements(left.element, right.element) })
+	}
+	return err
 }
