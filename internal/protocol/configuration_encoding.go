@@ -31,6 +31,12 @@ func (t Timing) WriteFields(w *canonicaljson.Writer) {
 	w.StartField("epoch_grace_ms").WriteInt(t.EpochGraceMs)
 	w.StartField("max_lifetime_ms").WriteInt(t.MaxLifetimeMs)
 	w.StartField("duplicate_window_ms").WriteInt(t.DuplicateWindowMs)
+	if w.Version >= Version4 && t.ArchiveSegmentEntries != 0 {
+		w.StartField("archive_segment_entries").WriteInt(t.ArchiveSegmentEntries)
+	}
+	if w.Version >= Version4 && t.ArchiveKeeperCount != 0 {
+		w.StartField("archive_keeper_count").WriteInt(t.ArchiveKeeperCount)
+	}
 }
 
 // WriteFields implements canonicaljson.Object.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -23,14 +24,23 @@ type Genesis struct {
 	Configuration Configuration `json:"configuration"`
 }
 
-// Timing holds the durations that never change, because nodes discard data according to them.
+// Timing holds the durations and the archive's layout, which never change, because nodes discard data according to them.
 type Timing struct {
 	SlotMs            int64 `json:"slot_ms"`
 	MergeDepthMs      int64 `json:"merge_depth_ms"`
 	EpochGraceMs      int64 `json:"epoch_grace_ms"`
 	MaxLifetimeMs     int64 `json:"max_lifetime_ms"`
 	DuplicateWindowMs int64 `json:"duplicate_window_ms"`
+	// ArchiveSegmentEntries and ArchiveKeeperCount are zero for their defaults. Read them with GetSegmentEntryCount and GetKeeperCount.
+	ArchiveSegmentEntries int64 `json:"archive_segment_entries,omitzero"`
+	ArchiveKeeperCount    int64 `json:"archive_keeper_count,omitzero"`
 }
+
+// GetSegmentEntryCount returns the number of positions in a segment of the archive, which is a power of two.
+func (t Timing) GetSegmentEntryCount() uint64 { return uint64(cmp.Or(t.ArchiveSegmentEntries, 1<<20)) }
+
+// GetKeeperCount returns the number of members that must hold each segment, if there are as many.
+func (t Timing) GetKeeperCount() int { return int(cmp.Or(t.ArchiveKeeperCount, 20)) }
 
 // GetDefaultTiming returns the default durations.
 func GetDefaultTiming() Timing {

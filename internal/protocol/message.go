@@ -21,6 +21,7 @@ const (
 	FirstHealthMessageType     MessageType = 144
 	FirstOutboxMessageType     MessageType = 176
 	FirstRepairMessageType     MessageType = 192
+	FirstArchiveMessageType    MessageType = 224
 )
 
 // GetRange returns the first message type of t's range.

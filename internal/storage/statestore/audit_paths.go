@@ -21,7 +21,7 @@ func (s *Store) ReadOwnProvenPage(position, ledgerSize uint64) (ProvenPage, erro
 		return ProvenPage{}, err
 	}
 	var storedIndexes []int64
-	for _, node := range append(listSubtrees(0, position), listSubtrees(position+1, ledgerSize)...) {
+	for _, node := range append(ListSubtrees(0, position), ListSubtrees(position+1, ledgerSize)...) {
 		storedIndexes = append(storedIndexes, tlog.StoredHashIndex(int(node.Level), int64(node.Index)))
 	}
 	hashes, err := s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {

@@ -27,8 +27,8 @@ type ProvenPage struct {
 	Hashes []protocol.Hash
 }
 
-// listSubtrees returns, without hashes, the fewest perfect subtrees that cover the positions [first, end).
-func listSubtrees(first, end uint64) (nodes []ledger.MerkleNode) {
+// ListSubtrees returns, without hashes, the fewest perfect subtrees that cover the positions [first, end).
+func ListSubtrees(first, end uint64) (nodes []ledger.MerkleNode) {
 	for first < end {
 		level := min(bits.TrailingZeros64(first), bits.Len64(end-first)-1)
 		nodes = append(nodes, ledger.MerkleNode{Level: uint8(level), Index: first >> level})
@@ -66,7 +66,7 @@ func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) 
 			encoded = ledger.AppendEntry(encoded[:0], entries[index])
 			page.Entries, sizeBytes = entries[index:], sizeBytes+len(encoded)
 		}
-		for _, node := range append(listSubtrees(0, page.Entries[0].Position), listSubtrees(end, ledgerSize)...) {
+		for _, node := range append(ListSubtrees(0, page.Entries[0].Position), ListSubtrees(end, ledgerSize)...) {
 			hash, err := s.readMerkleHash(coverage, int(node.Level), node.Index)
 			if err != nil {
 				return page, err
@@ -81,7 +81,7 @@ func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) 
 // ledger of end entries, one that is proven in the ledger of ledgerSize. It returns a PrunedError if it lacks one.
 func (s *Store) ReadFollowingHashes(end, ledgerSize uint64) ([]protocol.Hash, error) {
 	var storedIndexes []int64
-	for _, node := range listSubtrees(end, ledgerSize) {
+	for _, node := range ListSubtrees(end, ledgerSize) {
 		storedIndexes = append(storedIndexes, tlog.StoredHashIndex(int(node.Level), int64(node.Index)))
 	}
 	return s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {
@@ -198,7 +198,7 @@ func findEndedGap(entries []ledger.Entry, gaps []Gap) (Gap, error) {
 // archivePage rebuilds the root of certificate from page, and archives the audit paths of the own entries.
 func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate *protocol.Certificate, omitsSlots bool) error {
 	first, checkpoint := page.Entries[0].Position, certificate.Checkpoint
-	before, after := listSubtrees(0, first), listSubtrees(first+uint64(len(page.Entries)), checkpoint.LedgerSize)
+	before, after := ListSubtrees(0, first), ListSubtrees(first+uint64(len(page.Entries)), checkpoint.LedgerSize)
 	if len(page.Hashes) != len(before)+len(after) {
 		return fmt.Errorf("%w: it has %d hashes, expected %d", ErrInvalidPage, len(page.Hashes), len(before)+len(after))
 	}

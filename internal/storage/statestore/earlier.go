@@ -105,7 +105,7 @@ func (c *Coverage) GetOldestBaseSlot() protocol.Slot {
 }
 
 // pruneEarlierRange is Prune for the oldest range from before a snapshot. Its own entries are archived already.
-func (s *Store) pruneEarlierRange(lastSlot protocol.Slot) (hasPruned bool, _ error) {
+func (s *Store) pruneEarlierRange(lastSlot protocol.Slot, yield func() error) (hasPruned bool, _ error) {
 	ranges := slices.Clone(s.GetCoverage().earlierRanges)
 	oldest := ranges[0]
 	next, err := s.advanceBase(oldest, lastSlot)
@@ -116,7 +116,7 @@ func (s *Store) pruneEarlierRange(lastSlot protocol.Slot) (hasPruned bool, _ err
 	if ranges[0].Coverage = next; isRemoved {
 		ranges = ranges[1:]
 	}
-	if err := s.keepProposals(oldest.Coverage, next); err != nil {
+	if err := s.prepareDeletion(oldest.Coverage, next, yield); err != nil {
 		return false, err
 	}
 	if err := s.writeEarlierRanges(ranges); err != nil {
@@ -141,7 +141,7 @@ func (s *Store) advanceBase(earlier earlierRange, lastSlot protocol.Slot) (*Cove
 	}
 	next := *earlier.Coverage
 	next.BaseHeight, next.BaseSlot, next.FirstPosition, next.frontier = endHeight-1, base.Slot, base.ledgerSize, nil
-	for _, node := range listSubtrees(0, base.ledgerSize) {
+	for _, node := range ListSubtrees(0, base.ledgerSize) {
 		hash, err := s.readMerkleHash(earlier.Coverage, int(node.Level), node.Index)
 		if err != nil {
 			return nil, err

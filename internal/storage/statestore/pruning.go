@@ -24,7 +24,7 @@ const (
 // The member's own entries stay. It calls yield between chain blocks. One goroutine may call it.
 func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) {
 	if len(s.GetCoverage().earlierRanges) > 0 {
-		return s.pruneEarlierRange(lastSlot)
+		return s.pruneEarlierRange(lastSlot, yield)
 	}
 	previous, savepointHeight := s.GetCoverage(), s.savepointHeight.Load()
 	endHeight, err := s.searchHeights(previous.BaseHeight+1, s.GetHead().Height, func(entry heightEntry) bool { return entry.Slot > lastSlot })
@@ -39,7 +39,7 @@ func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) 
 	if err != nil || next == previous {
 		return false, err
 	}
-	if err := s.keepProposals(previous, next); err != nil {
+	if err := s.prepareDeletion(previous, next, yield); err != nil {
 		return false, err
 	}
 	if position, slot := s.ids.FindDeletablePrefix(next.FirstPosition); position > next.FirstIndexedPosition {
@@ -53,6 +53,14 @@ func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) 
 		*current = *next
 	})
 	return true, errors.Join(s.deleteBeforeBase(next), s.ids.DeleteBefore(next.FirstIndexedPosition))
+}
+
+// prepareDeletion durably keeps what must outlive the entries between the bases of previous and next.
+func (s *Store) prepareDeletion(previous, next *Coverage, yield func() error) error {
+	if err := s.keepProposals(previous, next); err != nil || s.config.KeepEntries == nil {
+		return err
+	}
+	return s.config.KeepEntries(previous.FirstPosition, next.FirstPosition, yield)
 }
 
 // deleteBeforeBase deletes the chain records, heights and Merkle nodes that precede the oldest held range.

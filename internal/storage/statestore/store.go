@@ -60,6 +60,8 @@ type Config struct {
 	NewReferences func(*protocol.Network) (memberhistory.References, error)
 	// MaxIDFilterSizeBytes is idindex.Config.MaxFilterSizeBytes.
 	MaxIDFilterSizeBytes int
+	// KeepEntries, unless nil, is called before Prune deletes the entries in [first, end). An error prevents that.
+	KeepEntries func(first, end uint64, yield func() error) error
 	// CapturesSnapshots requires a consumer of GetCaptures.
 	CapturesSnapshots bool
 	Registerer        prometheus.Registerer

@@ -1,0 +1,173 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// poller asks every peer for its inventory once per round, and checks one claimed entry.
+type poller struct {
+	*Service
+	mutex sync.Mutex
+	// failedSamples has for each peer the claimed position that it did not serve. It is asked for that again, and does not count meanwhile.
+	failedSamples map[protocol.MemberIndex]uint64
+	// Keepers have had a merge depth to fetch the entries before settledSize.
+	settledSize, nextSettledSize uint64
+	settledAt                    time.Time
+}
+
+func (s *Service) newPoller() *poller {
+	return &poller{
+		Service: s, failedSamples: map[protocol.MemberIndex]uint64{},
+		settledSize: s.State.GetCoverage().FirstPosition, nextSettledSize: s.getLedgerSize(), settledAt: time.Now(),
+	}
+}
+
+func (s *Service) runPolls(ctx context.Context) {
+	for polls := s.newPoller(); ctx.Err() == nil; sleepFor(ctx, s.tickInterval) {
+		if s.getLedgerSize() == 0 || s.IsCatchingUp() {
+			continue
+		}
+		if err := polls.runRound(ctx); err != nil {
+			s.Logger.Error("the archive's confirmations cannot be stored", "error", err)
+			s.metrics.failures.Inc()
+		}
+	}
+}
+
+// runRound polls all peers, one per tickInterval or within a quarter of the merge depth, and then counts the keepers.
+func (p *poller) runRound(ctx context.Context) error {
+	if time.Since(p.settledAt) >= p.mergeDepth {
+		p.settledSize, p.nextSettledSize, p.settledAt = p.nextSettledSize, p.getLedgerSize(), time.Now()
+	}
+	peers := p.listPeers()
+	var group sync.WaitGroup
+	for _, index := range rand.Perm(len(peers)) {
+		group.Go(func() { p.pollPeer(ctx, peers[index]) })
+		sleepFor(ctx, min(p.tickInterval, p.mergeDepth/4/time.Duration(len(peers))))
+	}
+	if group.Wait(); ctx.Err() != nil { // The end of ctx makes peers look silent.
+		return nil
+	}
+	inventories := map[protocol.MemberIndex]inventory{p.Self: p.getOwnInventory()}
+	for _, peer := range peers {
+		if _, hasFailed := p.failedSamples[peer]; !hasFailed {
+			inventories[peer], _ = p.findInventory(peer)
+		}
+	}
+	assigned := p.getAssignment()
+	counts := countCopies(p.Network.Timing, assigned, inventories, p.getLedgerSize())
+	confirmed := confirmation{assignmentHash: assigned.hash}
+	for _, count := range counts {
+		if count.keeperCount >= assigned.getQuorum() {
+			confirmed.positions = append(confirmed.positions, count.Range)
+		}
+	}
+	confirmed.positions = newRanges(confirmed.positions...)
+	assessed := newAssessment(counts, assigned, p.settledSize)
+	share, others := p.listMissing(p.settledSize)
+	assessed.MissingEntryCount = share.CountPositions() + others.CountPositions()
+	p.assessment.Store(assessed)
+	return p.storeConfirmation(confirmed)
+}
+
+func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex) {
+	received, isReceived := fetchResponse[inventory](ctx, p.Service, peer, typeInventoryRequest, inventoryRequest{})
+	if !isReceived {
+		p.inventories.Delete(peer)
+		return
+	}
+	p.inventories.Store(peer, received)
+	claimed := received.held.intersectRanges(Range{0, p.getLedgerSize()})
+	p.mutex.Lock()
+	position, hasFailed := p.failedSamples[peer]
+	delete(p.failedSamples, peer)
+	p.mutex.Unlock()
+	if len(claimed) == 0 {
+		return
+	}
+	if !hasFailed || !claimed.HasPosition(position) {
+		sampled := claimed[rand.IntN(len(claimed))]
+		position = sampled.First + rand.Uint64N(sampled.End-sampled.First)
+	}
+	holding, _ := claimed.findRange(position)
+	request := pageRequest{Range: Range{position, position + 1}, ledgerSize: min(holding.End, getSegmentRange(p.Network.Timing, position).End)}
+	root, err := p.readLogRoot(request.ledgerSize)
+	if err != nil { // This node cannot verify the sample.
+		return
+	}
+	if _, isValid := p.fetchPage(ctx, peer, request, root); !isValid {
+		p.metrics.failedSamples.Inc()
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.failedSamples[peer] = position
+	}
+}
+
+func (s *Service) findInventory(peer protocol.MemberIndex) (inventory, bool) {
+	value, _ := s.inventories.Load(peer)
+	found, isFound := value.(inventory)
+	return found, isFound
+}
+
+// ListHolders returns the peers that claimed the whole entry at position in their latest inventory.
+func (s *Service) ListHolders(position uint64) []protocol.MemberIndex {
+	return slices.DeleteFunc(s.listPeers(), func(peer protocol.MemberIndex) bool {
+		claimed, _ := s.findInventory(peer)
+		return !claimed.held.HasPosition(position)
+	})
+}
+
+// copyCount describes a range within one segment.
+type copyCount struct {
+	Range
+	// keeperCount is the number of its keepers that hold it. isHeld reports whether any node does.
+	keeperCount int
+	isHeld      bool
+}
+
+// countCopies covers the positions before ledgerSize. A keeper counts only if it knows the same assignment, so that the keepers
+// before and after a change never delete a range on each other's word.
+func countCopies(timing protocol.Timing, assigned *assignment, inventories map[protocol.MemberIndex]inventory, ledgerSize uint64) (counts []copyCount) {
+	var anywhere Ranges
+	for _, claimed := range inventories {
+		if len(claimed.held.subtractRanges(anywhere...)) > 0 {
+			anywhere = anywhere.addRanges(claimed.held...)
+		}
+	}
+	size := timing.GetSegmentEntryCount()
+	for _, segment := range newRanges(Range{0, ledgerSize}).splitRanges(size) {
+		// Each change applies from its position on.
+		type change struct {
+			position   uint64
+			difference int
+		}
+		changes := []change{{segment.End, 0}}
+		addChanges := func(held Ranges, difference int) {
+			for _, part := range held.intersectRanges(segment) {
+				changes = append(changes, change{part.First, difference}, change{part.End, -difference})
+			}
+		}
+		addChanges(anywhere, 0)
+		for _, keeper := range assigned.getKeepers(segment.First / size) {
+			if claimed := inventories[keeper]; claimed.assignmentHash == assigned.hash {
+				addChanges(claimed.held, 1)
+			}
+		}
+		slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.position, b.position) })
+		position, keeperCount := segment.First, 0
+		for _, next := range changes {
+			if next.position > position {
+				counts = append(counts, copyCount{Range{position, next.position}, keeperCount, anywhere.HasPosition(position)})
+			}
+			position, keeperCount = next.position, keeperCount+next.difference
+		}
+	}
+	return counts
+}

@@ -1,0 +1,80 @@
+package archive
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/dchest/siphash"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+// assignment maps segments to their keepers for one set of active members.
+type assignment struct {
+	members []protocol.MemberIndex
+	// hash identifies members. Nodes count each other as keepers only while they agree on it.
+	hash        protocol.Hash
+	keeperCount int
+
+	mutex sync.Mutex
+	// keepers has keeperCount elements for each segment that was needed so far.
+	keepers []protocol.MemberIndex
+}
+
+func newAssignment(timing protocol.Timing, epoch *protocol.Epoch) *assignment {
+	a := &assignment{}
+	var encoded []byte
+	for index, member := range epoch.Members {
+		if member.State == protocol.MemberActive {
+			a.members, encoded = append(a.members, protocol.MemberIndex(index)), codec.AppendUint(encoded, uint64(index))
+		}
+	}
+	a.hash, a.keeperCount = sha256.Sum256(encoded), min(len(a.members), timing.GetKeeperCount())
+	return a
+}
+
+// ListKeepers returns the active members of epoch that must hold segment.
+func ListKeepers(genesis *protocol.Genesis, epoch *protocol.Epoch, segment uint64) []protocol.MemberIndex {
+	a := newAssignment(genesis.Timing, epoch)
+	return rankNodes(a.members, segment)[:a.keeperCount]
+}
+
+// rankNodes orders nodes by a hash of segment and their index. Adding or removing a node leaves the order of the others.
+func rankNodes(nodes []protocol.MemberIndex, segment uint64) []protocol.MemberIndex {
+	// The low 16 bits of a key are the index.
+	keys, ranked := make([]uint64, len(nodes)), make([]protocol.MemberIndex, len(nodes))
+	for index, node := range nodes {
+		var message [2]byte
+		binary.BigEndian.PutUint16(message[:], uint16(node))
+		keys[index] = siphash.Hash(segment, 0, message[:])<<16 | uint64(node)
+	}
+	slices.SortFunc(keys, cmp.Compare)
+	for index, key := range keys {
+		ranked[index] = protocol.MemberIndex(uint16(key))
+	}
+	return ranked
+}
+
+// getKeepers is ListKeepers from a cache. The caller must not modify the result.
+func (a *assignment) getKeepers(segment uint64) []protocol.MemberIndex {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	end := (int(segment) + 1) * a.keeperCount
+	for len(a.keepers) < end {
+		a.keepers = append(a.keepers, rankNodes(a.members, uint64(len(a.keepers)/a.keeperCount))[:a.keeperCount]...)
+	}
+	return a.keepers[end-a.keeperCount : end]
+}
+
+// getQuorum returns two thirds of the keepers, rounded up.
+func (a *assignment) getQuorum() int { return (2*a.keeperCount + 2) / 3 }
+
+// selectShare returns the part of positions that member keeps.
+func (a *assignment) selectShare(timing protocol.Timing, member protocol.MemberIndex, positions Ranges) Ranges {
+	size := timing.GetSegmentEntryCount()
+	return newRanges(slices.DeleteFunc(positions.splitRanges(size), func(part Range) bool { return !slices.Contains(a.getKeepers(part.First/size), member) })...)
+}

@@ -1,0 +1,116 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+)
+
+const (
+	confirmationFileName = "confirmed"
+	// scrubIntervalDepths is the number of merge depths between two passes over all chunks: a day by default.
+	scrubIntervalDepths = 72
+)
+
+// confirmation is the positions that two thirds of their keepers held at the latest poll.
+type confirmation struct {
+	assignmentHash protocol.Hash
+	positions      Ranges
+}
+
+func readConfirmation(reader *codec.Reader) confirmation {
+	return confirmation{protocol.ReadHash(reader), readRanges(reader, math.MaxInt)}
+}
+
+// storeConfirmation replaces the confirmation. It takes effect even if a full disk refuses the file, since deleting is the remedy for that.
+func (s *Service) storeConfirmation(next confirmation) error {
+	previous := s.confirmation.Swap(&next)
+	// The file serves a start on a full disk, which deletes before it connects. So it needs every withdrawal at once, but only whole segments.
+	size := s.Network.Timing.GetSegmentEntryCount()
+	isWithdrawn := len(previous.positions.subtractRanges(next.positions...)) > 0 || previous.assignmentHash != next.assignmentHash
+	if !isWithdrawn && previous.positions.CountPositions()/size == next.positions.CountPositions()/size {
+		return nil
+	}
+	err := s.writeFile(confirmationFileName, next.positions.appendTo(next.assignmentHash.AppendTo(nil)))
+	if err != nil {
+		_ = s.FS.Remove(s.FS.PathJoin(s.Directory, confirmationFileName)) // It may confirm too much.
+	}
+	return err
+}
+
+// selectDeletable returns the part of positions that the keepers have confirmed, and that the node is not configured or assigned to hold.
+func (s *Service) selectDeletable(positions Ranges) Ranges {
+	assigned, confirmed := s.getAssignment(), s.confirmation.Load()
+	if !s.KeepsOnlyShare || confirmed.assignmentHash != assigned.hash {
+		return nil
+	}
+	// No node can verify the times of protocol version 1, so such entries are never downloaded and never deleted.
+	positions = confirmed.positions.intersectRanges(positions...).subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})
+	return positions.subtractRanges(assigned.selectShare(s.Network.Timing, s.Self, positions)...)
+}
+
+// KeepEntries is statestore.Config.KeepEntries. It moves into chunks whatever the node may not delete, so that pruning never waits for a peer.
+func (s *Service) KeepEntries(first, end uint64, yield func() error) error {
+	if _, err := s.updateTree(); err != nil {
+		return err
+	}
+	for _, part := range newRanges(Range{first, end}).splitRanges(s.Network.Timing.GetSegmentEntryCount()) {
+		// The proofs of a chunk need the later entries of its segment.
+		hasChunks := len(s.chunks.getHeldRanges().intersectRanges(getSegmentRange(s.Network.Timing, part.First))) > 0
+		if hasChunks || !slices.Equal(s.selectDeletable(Ranges{part}), Ranges{part}) {
+			if err := s.copyEntries(part, yield); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// DeleteSurplus deletes each segment of which the node may delete all that it holds.
+func (s *Service) DeleteSurplus() (err error) {
+	if !s.KeepsOnlyShare {
+		return nil
+	}
+	isDeletable := func(held Ranges) bool { return len(held) > 0 && slices.Equal(s.selectDeletable(held), held) }
+	for _, part := range s.selectDeletable(s.chunks.getHeldRanges()).splitRanges(s.Network.Timing.GetSegmentEntryCount()) {
+		err = errors.Join(err, s.chunks.removeSegment(getSegmentRange(s.Network.Timing, part.First), isDeletable))
+	}
+	return err
+}
+
+// runScrubber reads every chunk in each pass, so that damage is found while other copies exist. It reads one per tickInterval.
+func (s *Service) runScrubber(ctx context.Context) {
+	for ctx.Err() == nil {
+		// The order is random, because a restart begins another pass.
+		parts := s.chunks.getHeldRanges().splitRanges(s.Network.Timing.GetSegmentEntryCount())
+		for _, index := range rand.Perm(len(parts)) {
+			for position := parts[index].First; position < parts[index].End && ctx.Err() == nil; sleepFor(ctx, s.tickInterval) {
+				position = s.scrubChunk(position)
+			}
+		}
+		sleepFor(ctx, scrubIntervalDepths*s.mergeDepth)
+	}
+}
+
+// scrubChunk checks the chunk that has position, and returns a later position at which to continue.
+func (s *Service) scrubChunk(position uint64) (next uint64) {
+	next = s.getChunkEnd(position)
+	err := s.chunks.useChunk(position, func(cached *chunk) error {
+		next = cached.End
+		stored, err := openChunk(s.FS, cached.path, s.Network.GenesisHash, cached.Range)
+		for first := cached.First; err == nil && first < cached.End; {
+			entries, readErr := stored.readEntries(first, cached.End)
+			first, err = first+uint64(len(entries)), readErr
+		}
+		return err
+	})
+	if err != nil && !errors.Is(err, errNotHeld) {
+		s.reportReadError(err)
+	}
+	return next
+}

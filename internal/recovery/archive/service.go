@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+)
+
+// failureBackoff spaces the attempts after an error, which is often a full disk.
+const failureBackoff = 3 * time.Second
+
+// Config connects a Service to a node. Registerer is optional.
+type Config struct {
+	*Store
+	// KeepsOnlyShare is history.archive = "share": the node holds only the segments of which it is a keeper.
+	KeepsOnlyShare bool
+	// Self is the index of this node among peers.
+	Self  protocol.MemberIndex
+	Peers protocol.PeerView
+	Send  func(protocol.Envelope)
+	// IsCatchingUp and IsSpaceCritical suspend the downloads.
+	IsCatchingUp, IsSpaceCritical func() bool
+	// ReportCorruption receives an error that shows damage to the state store or the blocks.
+	ReportCorruption func(error)
+	Registerer       prometheus.Registerer
+}
+
+// Service is a node's part in the archive: it polls the peers' inventories, downloads what the node must hold, deletes what
+// it need not, and serves the rest. None of that affects the node's readiness.
+type Service struct {
+	Config
+	exchange
+	metrics metrics
+	// The intervals follow the merge depth, as the shortest retention period does.
+	mergeDepth, tickInterval, responseTimeout time.Duration
+
+	assignmentMutex sync.Mutex
+	assignmentEpoch *protocol.Epoch
+	assignment      *assignment
+
+	inventories  sync.Map // By peer: its latest inventory, while it responds.
+	confirmation atomic.Pointer[confirmation]
+	assessment   atomic.Pointer[assessment]
+	// workError is the result of the latest attempt to download or delete.
+	workError atomic.Pointer[error]
+
+	remoteReads chan struct{} // A semaphore.
+}
+
+// NewService returns a service, which needs calls of Run and RunServer.
+func NewService(config Config) *Service {
+	s := &Service{Config: config, responseTimeout: responseTimeout, remoteReads: make(chan struct{}, maxRemoteReadCount), exchange: exchange{
+		requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{}, waiters: map[responseKey]chan body{},
+	}}
+	s.mergeDepth = time.Duration(s.Network.Timing.MergeDepthMs) * time.Millisecond
+	s.tickInterval = min(time.Second, s.mergeDepth/16)
+	stored, _ := readOptionalFile(s.Store, s.FS.PathJoin(s.Directory, confirmationFileName), readConfirmation)
+	s.confirmation.Store(&stored)
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// Run returns nil when ctx ends. Errors are logged and reported in the status: the ledger does not depend on this work.
+func (s *Service) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	group.Go(func() { s.runPolls(ctx) })
+	group.Go(func() { s.runScrubber(ctx) })
+	for downloads := newDownloader(s); ctx.Err() == nil; {
+		// Until it reaches the proven end of its epoch, the node's ledger may be the work of retired keys.
+		if s.IsCatchingUp() || s.Network.IsBeforeProvenEpoch(s.Network.GetCurrentEpoch().Number) {
+			sleepFor(ctx, s.tickInterval)
+			continue
+		}
+		err := s.DeleteSurplus()
+		hasProgress, downloadErr := downloads.runStep(ctx)
+		err = errors.Join(err, downloadErr)
+		if s.workError.Store(&err); err != nil && ctx.Err() == nil {
+			s.Logger.Error("archive work failed, and is repeated later", "error", err)
+			s.metrics.failures.Inc()
+			sleepFor(ctx, failureBackoff)
+		} else if !hasProgress {
+			sleepFor(ctx, s.tickInterval)
+		}
+	}
+	group.Wait()
+	return nil
+}
+
+func (s *Service) reportReadError(err error) {
+	s.Logger.Error("the archive cannot read stored history", "error", err)
+	if s.metrics.failures.Inc(); errors.Is(err, durablefile.ErrCorrupt) {
+		s.ReportCorruption(err)
+	}
+}
+
+// getAssignment returns the assignment of the node's current epoch.
+func (s *Service) getAssignment() *assignment {
+	s.assignmentMutex.Lock()
+	defer s.assignmentMutex.Unlock()
+	if epoch := s.Network.GetCurrentEpoch(); epoch != s.assignmentEpoch {
+		if next := newAssignment(s.Network.Timing, epoch); s.assignment == nil || next.hash != s.assignment.hash {
+			s.assignment = next
+		}
+		s.assignmentEpoch = epoch
+	}
+	return s.assignment
+}
+
+// listPeers returns the other nodes that may connect.
+func (s *Service) listPeers() (peers []protocol.MemberIndex) {
+	for _, peer := range s.Network.GetPeerEpoch().Peers {
+		if peer != s.Self {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}

@@ -1,0 +1,126 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// maxReportedRangeCount bounds Status.Ranges.
+const maxReportedRangeCount = 100
+
+// KeptRange is a range with the number of its keepers that hold it.
+type KeptRange struct {
+	Range
+	KeeperCount int
+}
+
+// Status is the result of the latest poll of all peers. It covers the entries that keepers have had time to fetch.
+type Status struct {
+	// KeeperCount is the number of keepers of each segment, and Quorum the number that confirms a range.
+	KeeperCount, Quorum int
+	// Ranges are those with the fewest keepers, in ascending order of that number and then of position.
+	Ranges []KeptRange
+	// UnconfirmedEntryCount entries are held by some node, but by fewer than Quorum keepers. No reachable node holds UnavailableEntryCount others.
+	UnconfirmedEntryCount, UnavailableEntryCount uint64
+	// MissingEntryCount is the number of entries that this node must hold and has not downloaded.
+	MissingEntryCount uint64
+}
+
+type assessment struct {
+	Status
+	// heldRanges has every position that some node claims, settled or not.
+	heldRanges Ranges
+}
+
+func newAssessment(counts []copyCount, assigned *assignment, settledSize uint64) *assessment {
+	result := &assessment{Status: Status{KeeperCount: assigned.keeperCount, Quorum: assigned.getQuorum()}}
+	var held []Range
+	for _, count := range counts {
+		if count.isHeld {
+			held = append(held, count.Range)
+		}
+		if count.End = min(count.End, settledSize); count.First >= count.End {
+			continue
+		}
+		if last := len(result.Ranges) - 1; last >= 0 && result.Ranges[last].KeeperCount == count.keeperCount {
+			result.Ranges[last].End = count.End
+		} else {
+			result.Ranges = append(result.Ranges, KeptRange{count.Range, count.keeperCount})
+		}
+		if !count.isHeld {
+			result.UnavailableEntryCount += count.End - count.First
+		} else if count.keeperCount < result.Quorum {
+			result.UnconfirmedEntryCount += count.End - count.First
+		}
+	}
+	slices.SortStableFunc(result.Ranges, func(a, b KeptRange) int { return cmp.Compare(a.KeeperCount, b.KeeperCount) })
+	result.Ranges, result.heldRanges = slices.Clone(result.Ranges[:min(len(result.Ranges), maxReportedRangeCount)]), newRanges(held...)
+	return result
+}
+
+// GetStatus returns the zero value before the first poll. It does not block.
+func (s *Service) GetStatus() Status {
+	if assessed := s.assessment.Load(); assessed != nil {
+		return assessed.Status
+	}
+	return Status{}
+}
+
+// ListWarnings returns what threatens the archive. It does not block.
+func (s *Service) ListWarnings() (warnings []string) {
+	if err := s.workError.Load(); err != nil && *err != nil {
+		warnings = append(warnings, fmt.Sprintf("this node is not updating its archive: %v", *err))
+	}
+	// Before version 4, the keepers may run release 0.3.0, which reports nothing.
+	status := s.GetStatus()
+	if !s.Network.GetCurrentEpoch().IsVersion4() {
+		return warnings
+	}
+	if status.UnavailableEntryCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("no reachable node holds %d ledger entries of the archive: see history.archive.ranges", status.UnavailableEntryCount))
+	}
+	if status.UnconfirmedEntryCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("fewer than %d of their %d keepers hold %d ledger entries of the archive: see history.archive.ranges",
+			status.Quorum, status.KeeperCount, status.UnconfirmedEntryCount))
+	}
+	return warnings
+}
+
+type metrics struct {
+	failures, falseResponses, failedSamples, droppedRequests, downloadedEntries, receivedBytes, servedBytes prometheus.Counter
+}
+
+func newMetrics(s *Service) metrics {
+	const prefix = "lindqvist_archive_"
+	factory := promauto.With(s.Registerer)
+	addGauge := func(name, help string, getValue func(Status) uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(getValue(s.GetStatus())) })
+	}
+	addGauge("min_keepers", "The lowest number of keepers that hold a range of the archive.", func(status Status) uint64 {
+		if len(status.Ranges) == 0 {
+			return uint64(status.KeeperCount)
+		}
+		return uint64(status.Ranges[0].KeeperCount)
+	})
+	addGauge("unconfirmed_entries", "Entries that some node holds, but fewer than two thirds of their keepers.", func(status Status) uint64 { return status.UnconfirmedEntryCount })
+	addGauge("unavailable_entries", "Entries that no reachable node holds.", func(status Status) uint64 { return status.UnavailableEntryCount })
+	addGauge("missing_entries", "Entries that this node must hold and has not downloaded.", func(status Status) uint64 { return status.MissingEntryCount })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "damaged_chunks_total", Help: "Files of the archive that were found damaged or missing."},
+		func() float64 { return float64(s.chunks.damagedCount.Load()) })
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	return metrics{
+		newCounter("failures_total", "Failed attempts to read, write or delete files of the archive."),
+		newCounter("false_responses_total", "Pages from peers that failed verification."),
+		newCounter("failed_samples_total", "Claimed entries that a peer did not serve."),
+		newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),
+		newCounter("downloaded_entries_total", "Whole entries that were downloaded and verified."),
+		newCounter("received_bytes_total", "Archive data received from peers."),
+		newCounter("served_bytes_total", "Archive data sent to peers."),
+	}
+}
