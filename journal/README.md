@@ -24,6 +24,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A margin above the merge root](merge-margin.md)
 - [Block limits](block-limits.md)
 - [The base block limit of version 4](base-block-limit.md)
+- [One governed capacity](governed-capacity.md)
 - [The node's clock](node-clock.md)
 - [One replica for the node and the simulator](replica.md)
 

@@ -43,7 +43,9 @@ func TestLimitsPerSecondOfVersion3DoNotRiseWithTheBlockRate(t *testing.T) {
 		require.LessOrEqual(t, 5*sum.SizeBytes, 6*reference.SizeBytes, "rate %v", rate)
 		require.LessOrEqual(t, 5*sum.OperationCount, 6*reference.OperationCount, "rate %v", rate)
 		require.LessOrEqual(t, 5*sum.SignatureCount, 6*reference.SignatureCount, "rate %v", rate)
-		vectors.AddBytes(fmt.Sprintf("limits_%d_%d", rate[0], rate[1]), fmt.Append(nil, sum, fullBatchCount, network.GetCurrentEpoch().GetGrowthRule(network.Timing)))
+		rule := network.GetCurrentEpoch().GetGrowthRule(network.Timing)
+		require.Zero(t, rule.SupermajorityCount)
+		vectors.AddBytes(fmt.Sprintf("limits_%d_%d", rate[0], rate[1]), fmt.Appendf(nil, "%v %d {%v %d %d}", sum, fullBatchCount, rule.BaseLimits, rule.QuorumCount, rule.WindowSlots))
 	}
 	vectors.RequireFile(t, "testdata/version3_block_limit_vectors.txt")
 }

@@ -81,6 +81,8 @@ type Parameters struct {
 	DefaultLifetimeMs     int64 `json:"default_lifetime_ms"`
 	// AccountPoolMiB is zero for the default. Read it with GetAccountPoolBytes.
 	AccountPoolMiB int `json:"account_pool_mib,omitzero"`
+	// CapacityPerSecond is zero for the default. Read it with GetCapacity.
+	CapacityPerSecond int `json:"capacity_per_second,omitzero"`
 }
 
 // GetDefaultParameters returns the parameters for ten blocks per second.

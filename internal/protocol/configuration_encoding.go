@@ -64,6 +64,9 @@ func (p *Parameters) WriteFields(w *canonicaljson.Writer) {
 	if w.Version >= Version4 && p.AccountPoolMiB != 0 {
 		w.StartField("account_pool_mib").WriteInt(int64(p.AccountPoolMiB))
 	}
+	if w.Version >= Version4 && p.CapacityPerSecond != 0 {
+		w.StartField("capacity_per_second").WriteInt(int64(p.CapacityPerSecond))
+	}
 }
 
 // WriteFields implements canonicaljson.Object.

@@ -60,7 +60,8 @@ func TestVersion2MatchesGoldenVectors(t *testing.T) {
 	vectors.AddEncoding("roster_hash", epoch.ComputeRosterHash(&protocoltest.NewVersion2Fixture(7, 4, 5).Genesis.Configuration))
 	limits := epoch.GetBlockLimits(network.Timing)
 	vectors.AddBytes("block_limits", fmt.Append(nil, limits.SizeBytes, limits.OperationCount, limits.SignatureCount))
-	vectors.AddBytes("block_growth", fmt.Append(nil, epoch.GetGrowthRule(network.Timing), epoch.GetGrownBlockLimits(network.Timing, protocol.MaxBlockGrowthPercent)))
+	rule := epoch.GetGrowthRule(network.Timing)
+	vectors.AddBytes("block_growth", fmt.Appendf(nil, "{%v %d %d} %v", rule.BaseLimits, rule.QuorumCount, rule.WindowSlots, epoch.GetGrownBlockLimits(network.Timing, protocol.MaxBlockGrowthPercent)))
 
 	exchange := newExchange(network)
 	exchange.Memo = []byte("memo")

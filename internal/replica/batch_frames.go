@@ -14,8 +14,8 @@ func decodeFrame(frame Frame, epoch *protocol.Epoch) (protocol.Message, error) {
 	}
 	// A router sends at most half of this.
 	parameters := &epoch.Parameters
-	if len(encoded.Payload) > protocol.BlockLimitFactor*parameters.MaxBlockBytes+protocol.MaxBatchSizeBytes {
+	if len(encoded.Payload) > parameters.ScaleLimit(protocol.BlockLimitFactor*parameters.MaxBlockBytes)+protocol.MaxBatchSizeBytes {
 		return nil, submission.ErrOversized
 	}
-	return submission.DecodeBatchMessage(encoded.Payload, protocol.BlockLimitFactor*parameters.MaxBlockOperations)
+	return submission.DecodeBatchMessage(encoded.Payload, parameters.ScaleLimit(protocol.BlockLimitFactor*parameters.MaxBlockOperations))
 }

@@ -10,6 +10,7 @@ import (
 
 const resumeDelay = 15 * time.Second
 
+// These limits are for the default capacity.
 var (
 	// stepLimit caps a candidate above the anchor, so that a backlog finalizes in bounded steps.
 	stepLimit = dag.Totals{Blocks: 512, Bytes: 32 << 20, Operations: 60_000}
@@ -27,7 +28,7 @@ type votingChain struct{ *Core }
 // isAnchorCapped reports whether no checkpoint may pass the anchor until it is finalized.
 func (c *Core) isAnchorCapped() bool {
 	chain := &c.chain
-	if !isWithin(chain.final, chain.anchorBlock, executionWindow) {
+	if !isWithin(chain.final, chain.anchorBlock, c.scaleLimit(executionWindow)) {
 		return true
 	}
 	summary := c.executeTo(chain.anchorBlock)
@@ -49,7 +50,7 @@ func (c *Core) findNomination(now, heldSince time.Time) (*dag.Block, bool) {
 	if c.isAnchorCapped() {
 		return c.chain.anchorBlock, true
 	}
-	limit := stepLimit
+	limit := c.scaleLimit(stepLimit)
 	if now.Sub(c.progress.finalizedAt) > resumeDelay {
 		limit = resumingStepLimit
 	}
@@ -71,8 +72,8 @@ func (c votingChain) EvaluateNomination(now time.Time, anchor protocol.Anchor, h
 	if anchorBlock == nil || !block.HasOnChain(anchorBlock) || !anchorBlock.HasOnChain(c.chain.final) {
 		return protocol.Checkpoint{}, finality.VerdictRejected
 	}
-	isWindowFull := !isWithin(c.chain.final, anchorBlock, executionWindow)
-	isStepValid := block == anchorBlock || (!isWindowFull && (block.SelectedParent == anchorBlock || isWithin(anchorBlock, block, stepLimit)))
+	isWindowFull := !isWithin(c.chain.final, anchorBlock, c.scaleLimit(executionWindow))
+	isStepValid := block == anchorBlock || (!isWindowFull && (block.SelectedParent == anchorBlock || isWithin(anchorBlock, block, c.scaleLimit(stepLimit))))
 	if !isStepValid {
 		return protocol.Checkpoint{}, finality.VerdictRejected
 	}

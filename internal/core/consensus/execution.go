@@ -32,11 +32,12 @@ type tentativeState struct {
 // step that crosses it, and one more by a signer that had finalized further.
 func (c *Core) isExecutable(block *dag.Block) bool {
 	epoch := c.network.GetCurrentEpoch()
-	parameters, limits := &epoch.Parameters, epoch.GetGrownBlockLimits(c.network.Timing, protocol.MaxBlockGrowthPercent)
+	parameters, limits := &epoch.Parameters, epoch.GetHighestBlockLimits(c.network.Timing)
+	window, step := c.scaleLimit(executionWindow), c.scaleLimit(stepLimit)
 	return block.SelectedParent == c.chain.final || isWithin(c.chain.final, block, dag.Totals{
-		Blocks:     executionWindow.Blocks + 2*max(stepLimit.Blocks, uint64(parameters.MaxMergesetBlocks+1)),
-		Bytes:      executionWindow.Bytes + 2*max(stepLimit.Bytes, uint64(parameters.MaxMergesetBytes+limits.SizeBytes)),
-		Operations: executionWindow.Operations + 2*max(stepLimit.Operations, uint64(parameters.MaxMergesetOperations+limits.OperationCount)),
+		Blocks:     window.Blocks + 2*max(step.Blocks, uint64(parameters.MaxMergesetBlocks+1)),
+		Bytes:      window.Bytes + 2*max(step.Bytes, uint64(parameters.ScaleLimit(parameters.MaxMergesetBytes)+limits.SizeBytes)),
+		Operations: window.Operations + 2*max(step.Operations, uint64(parameters.ScaleLimit(parameters.MaxMergesetOperations)+limits.OperationCount)),
 	})
 }
 
@@ -98,7 +99,7 @@ func (c *Core) executeTentatively(now time.Time) {
 		return
 	}
 	c.dropReorganizedDiffs()
-	executed, target := chain.final, chain.getHighestWithin(chain.final, executionWindow)
+	executed, target := chain.final, chain.getHighestWithin(chain.final, c.scaleLimit(executionWindow))
 	if len(state.diffs) > 0 {
 		executed = chain.blocks[len(state.diffs)-1]
 	}
@@ -138,7 +139,7 @@ func (c *Core) dropReorganizedDiffs() {
 		state.diffs = slices.Delete(state.diffs, keptCount, len(state.diffs))
 	}
 	// Diffs of other branches stay cached, since the chain often flips back, until they take too much memory.
-	if state.cachedBytes > executionWindow.Bytes {
+	if state.cachedBytes > c.scaleLimit(executionWindow).Bytes {
 		state.cachedBytes = 0
 		c.executor.Retain(func(hash protocol.Hash) bool {
 			block := c.dag.GetBlock(hash)

@@ -101,7 +101,7 @@ func (c *Core) countSlots(duration time.Duration) protocol.Slot {
 // the next call, so a long catch-up interleaves with other work.
 func (c *Core) finalizeNext(now time.Time) {
 	progress := &c.progress
-	for c.err == nil && progress.uncommittedBytes < maxUncommittedBytes {
+	for c.err == nil && progress.uncommittedBytes < uint64(c.getFinalParameters().ScaleLimit(maxUncommittedBytes)) {
 		certificate, block := c.findHeldFinalization()
 		if block == nil {
 			return

@@ -91,7 +91,7 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	}
 	var batches []*protocol.Batch
 	queueDelayMs := c.production.queueDelayMs
-	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, maxBacklog)) {
+	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, c.scaleLimit(maxBacklog))) {
 		limits := c.GetBlockLimits(epoch, slot)
 		var isLinkFull bool
 		batches, isLinkFull = c.queue.TakeBatchesUpTo(slot, submission.BlockLimits(limits), c.getTargetBlockBytes(epoch))

@@ -138,10 +138,10 @@ func (c *Core) listCandidates(anchor protocol.Anchor, best *dag.Block, afterSlot
 	if anchorBlock == nil || !best.HasOnChain(anchorBlock) || !anchorBlock.HasOnChain(c.chain.final) {
 		return nil
 	}
-	for highest.SelectedParent != anchorBlock && !isWithin(anchorBlock, highest, stepLimit) {
+	for highest.SelectedParent != anchorBlock && !isWithin(anchorBlock, highest, c.scaleLimit(stepLimit)) {
 		highest = highest.SelectedParent
 	}
-	if !isWithin(c.chain.final, anchorBlock, executionWindow) {
+	if !isWithin(c.chain.final, anchorBlock, c.scaleLimit(executionWindow)) {
 		highest = anchorBlock
 	}
 	checkpoint, isVotable := c.executeForVote(anchor, highest)

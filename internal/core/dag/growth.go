@@ -8,6 +8,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+const (
+	// saturatedPercent is the growth that a block of three quarters of the base limits gives.
+	saturatedPercent = 50
+	// saturatedFactor multiplies the limit that a supermajority of such blocks gives.
+	saturatedFactor = 4
+)
+
 // ComputeGrowthPercent returns how far a block of slot with anchor may exceed the base limits of its epoch. The window
 // is at most one merge depth, so every node retains its blocks unless the block of slot is abandoned.
 func (dag *DAG) ComputeGrowthPercent(anchor protocol.Anchor, slot protocol.Slot) int {
@@ -32,7 +39,12 @@ func (dag *DAG) ComputeGrowthPercent(anchor protocol.Anchor, slot protocol.Slot)
 	if len(percents) < rule.QuorumCount {
 		return 0
 	}
-	return min(slices.Sorted(maps.Values(percents))[len(percents)-rule.QuorumCount], protocol.MaxBlockGrowthPercent)
+	sorted := slices.Sorted(maps.Values(percents))
+	growthPercent := sorted[len(sorted)-rule.QuorumCount]
+	if index := len(sorted) - rule.SupermajorityCount; rule.SupermajorityCount > 0 && index >= 0 && sorted[index] >= saturatedPercent {
+		growthPercent = max(growthPercent, min(saturatedFactor*(100+sorted[index])-100, rule.NominalPercent))
+	}
+	return min(growthPercent, protocol.MaxBlockGrowthPercent)
 }
 
 // checkSize applies the protocol.GrowthRule. A stale anchor need not be in the block's past, and then gives no growth.

@@ -50,3 +50,35 @@ func TestOnlyAMajorityOfRecentProducersRaisesTheBlockLimits(t *testing.T) {
 		})
 	}
 }
+
+func TestASupermajorityOfFullBlocksRaisesTheLimitsInOneStep(t *testing.T) {
+	for name, test := range map[string]struct {
+		sizesBytes                      []uint32
+		nominalPercent, expectedPercent int
+	}{
+		"eight times the smallest block":       {[]uint32{1000, 750, 900, 1000}, 900, 500},
+		"at most the nominal size":             {[]uint32{1000, 750, 900, 1000}, 174, 174},
+		"at least twice the majority's size":   {[]uint32{1000, 750, 900, 1000}, -46, 80},
+		"one block below three quarters":       {[]uint32{1000, 749, 900, 1000}, 900, 80},
+		"a majority that is no supermajority":  {[]uint32{1000, 1000, 1000}, 900, 100},
+		"a full third beside ordinary traffic": {[]uint32{1000, 400, 400, 400, 400}, 900, 0},
+	} {
+		config := makeConfig(makeParameters(3, 10, 20), 100)
+		config.GetGrowthRule = func(uint32) protocol.GrowthRule {
+			return protocol.GrowthRule{
+				BaseLimits: protocol.BlockLimits{SizeBytes: 1000, OperationCount: 100}, QuorumCount: 3, WindowSlots: 10,
+				SupermajorityCount: 4, NominalPercent: test.nominalPercent,
+			}
+		}
+		f, parent := newFixture(t, config), "A"
+		var anchor protocol.Anchor
+		for index, sizeBytes := range test.sizesBytes {
+			header := f.makeHeader(fmt.Sprint(index+1), protocol.Slot(index+1), parent)
+			header.Producer, header.BodySizeBytes = protocol.MemberIndex(index), sizeBytes
+			parent, anchor.Block = getName(f.insertHeader(header)), header.Hash
+		}
+		if actual := f.ComputeGrowthPercent(anchor, 6); actual != test.expectedPercent {
+			t.Errorf("%s: the growth is %d%%, expected %d%%", name, actual, test.expectedPercent)
+		}
+	}
+}

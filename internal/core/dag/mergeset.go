@@ -43,8 +43,8 @@ func (dag *DAG) newMergesetBuilder(selectedParent *Block, anchor protocol.Anchor
 func getMergesetLimit(parameters *protocol.Parameters) Totals {
 	return Totals{
 		Blocks:     uint64(parameters.MaxMergesetBlocks),
-		Bytes:      uint64(parameters.MaxMergesetBytes),
-		Operations: uint64(parameters.MaxMergesetOperations),
+		Bytes:      uint64(parameters.ScaleLimit(parameters.MaxMergesetBytes)),
+		Operations: uint64(parameters.ScaleLimit(parameters.MaxMergesetOperations)),
 	}
 }
 

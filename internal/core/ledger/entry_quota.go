@@ -9,8 +9,8 @@ import (
 // From protocol version 2 on, each member has a token bucket of entries, which bounds what it can add to every
 // node's log and ID index. An operation that finds it empty gets no position and keeps its ID.
 const (
-	entryBucketCapacity       = 2_000_000
-	entriesPerSecondPerWeight = 200
+	// entryBucketCapacity is for the default capacity.
+	entryBucketCapacity = 2_000_000
 	// governanceReserve is how far governance actions can overdraw the bucket, so that the thief of a payment
 	// key cannot prevent its revocation.
 	governanceReserve = 1000
@@ -29,13 +29,18 @@ func (s *Summary) getUsedTokens(member protocol.MemberIndex, timeMs int64) int64
 	}
 	usedTokens, size := binary.Varint(value)
 	chargedAtMs, _ := binary.Varint(value[size:])
-	elapsedMs := min(timeMs-chargedAtMs, usedTokens) // Keeps the product within 64 bits.
-	return max(0, usedTokens-elapsedMs*entriesPerSecondPerWeight*int64(s.Configuration.Members[member].GetQuotaWeight()))
+	tokensPerMs := int64(s.Configuration.GetQuotaRate(s.Configuration.Members[member].GetQuotaWeight()))
+	elapsedMs := min(timeMs-chargedAtMs, usedTokens/tokensPerMs+1) // Keeps the product within 64 bits.
+	return max(0, usedTokens-elapsedMs*tokensPerMs)
+}
+
+func getEntryBucketCapacity(configuration *protocol.Configuration) int64 {
+	return int64(configuration.Parameters.ScaleLimit(entryBucketCapacity))
 }
 
 // GetEntryAllowance returns the number of entries that member can add at once in a chain block at timeMs.
 func (s *Summary) GetEntryAllowance(member protocol.MemberIndex, timeMs int64) int64 {
-	return (entryBucketCapacity*tokensPerEntry - s.getUsedTokens(member, timeMs)) / tokensPerEntry
+	return (getEntryBucketCapacity(s.Configuration)*tokensPerEntry - s.getUsedTokens(member, timeMs)) / tokensPerEntry
 }
 
 // GetEntryCost returns the number of entries that an operation of kind takes from its member's bucket.
@@ -57,7 +62,7 @@ func (e *execution) applyWithinQuota(operation *protocol.Operation) protocol.Out
 	if !e.layer.Configuration.IsVersion2() {
 		return e.applyOperation(operation)
 	}
-	bucket, cost, limit := e.loadEntryBucket(operation.Member), GetEntryCost(operation.Kind), int64(entryBucketCapacity)
+	bucket, cost, limit := e.loadEntryBucket(operation.Member), GetEntryCost(operation.Kind), getEntryBucketCapacity(e.layer.Configuration)
 	if operation.Kind == protocol.KindGovernance || operation.Kind == protocol.KindFence {
 		limit += governanceReserve
 	}

@@ -19,11 +19,11 @@ const (
 	minGain    = 0.6
 	maxGain    = 1.3
 
-	// defaultMinCapacity is about 10,000 transfers per second. Every supported machine carries that, so a
-	// backlog at a lower load has a cause that refusals do not remove.
+	// defaultMinCapacity is a fifth of the default capacity, and scales with a higher one. Every machine of the
+	// network carries that, so a backlog at a lower load has a cause that refusals do not remove.
 	defaultMinCapacity = 10_000_000
 	// Only an overload reveals the capacity. Before one, the window assumes headroomFactor times the service rate,
-	// and at least peakLoadFactor times the minimum capacity. The node's own cores say nothing about those of the signers.
+	// and at least nine tenths of the governed capacity. The node's own cores say nothing about those of the signers.
 	headroomFactor = 1.5
 	peakLoadFactor = 4.5
 	// An overload disproves the assumed capacity. Its service rate starts at no less than initialShare of it.
@@ -109,7 +109,8 @@ func (r *Router) updateAllowance(now time.Time) {
 	ownShare := max(1, r.load.memberLoads[r.config.Self]) / max(1, meanLoad)
 	load, backlog := estimateTotal(visibleLoad, window.admissionRate, ownShare), estimateTotal(visibleBacklog, r.getPendingCost(), ownShare)
 
-	minCapacity, capacity := cmp.Or(r.config.MinCapacity, defaultMinCapacity), window.serviceRate
+	capacityRatio := float64(r.epoch.Parameters.GetCapacity()) / protocol.DefaultCapacityPerSecond
+	minCapacity, capacity := cmp.Or(r.config.MinCapacity, defaultMinCapacity)*max(1, capacityRatio), window.serviceRate
 	if load > minCapacity && r.getTrimmedLoad(protocol.MaxBatchSizeBytes) > minCapacity {
 		r.uploadMargin.recordHighLoad(now)
 	}
@@ -118,7 +119,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	}
 	windowSeconds := (baseLatency + queueTime + pacingTime).Seconds()
 	if !wasOverloaded {
-		capacity = max(headroomFactor*capacity, peakLoadFactor*minCapacity)
+		capacity = max(headroomFactor*capacity, max(1, peakLoadFactor*min(1, capacityRatio))*minCapacity)
 	} else if r.links.isSaturated {
 		windowSeconds += fullLinkLatency.Seconds()
 	}

@@ -12,8 +12,6 @@ import (
 const (
 	// MinPeakCostBytes is the least that an operation is charged, so one bucket limits both bytes and operations.
 	MinPeakCostBytes = 512
-	// PeakBytesPerSecondPerWeight is the peak rate for each unit of a member's quota weight.
-	PeakBytesPerSecondPerWeight = 1000 * MinPeakCostBytes
 	// producerPeakBurstBytes exceeds a full outbox plus a node's own burst, which arrive at once after a stall.
 	producerPeakBurstBytes = 160 << 20
 )
@@ -29,10 +27,10 @@ func (b *PeakBucket) ChargeOperations(operationCount, sizeBytes int) {
 	b.UsedBytes += float64(max(sizeBytes, operationCount*MinPeakCostBytes))
 }
 
-// DrainUntil returns b at now, for a member with quotaWeight.
-func (b PeakBucket) DrainUntil(now time.Time, quotaWeight int) PeakBucket {
+// DrainUntil returns b at now, for a member whose peak rate is operationsPerSecond.
+func (b PeakBucket) DrainUntil(now time.Time, operationsPerSecond int) PeakBucket {
 	elapsed := max(0, now.Sub(b.drainedAt))
-	return PeakBucket{max(0, b.UsedBytes-elapsed.Seconds()*float64(quotaWeight*PeakBytesPerSecondPerWeight)), now}
+	return PeakBucket{max(0, b.UsedBytes-elapsed.Seconds()*float64(operationsPerSecond*MinPeakCostBytes)), now}
 }
 
 // peakBuckets holds a producer's bucket for each signing member. Only final entries count, so the bucket covers all
@@ -48,7 +46,7 @@ func (p peakBuckets) chargeEntries(ledgerTime time.Time, epoch *protocol.Epoch, 
 		}
 	}
 	if entryCount > 0 {
-		bucket := p[batch.Member].DrainUntil(ledgerTime, epoch.Members[batch.Member].GetQuotaWeight())
+		bucket := p[batch.Member].DrainUntil(ledgerTime, epoch.GetPeakRate(batch.Member))
 		bucket.ChargeOperations(entryCount, batch.GetSizeBytes()*entryCount/len(outcomes))
 		p[batch.Member] = bucket
 	}
@@ -56,7 +54,7 @@ func (p peakBuckets) chargeEntries(ledgerTime time.Time, epoch *protocol.Epoch, 
 
 func (p peakBuckets) exceedsRate(now time.Time, epoch *protocol.Epoch, member protocol.MemberIndex) bool {
 	bucket, isCharged := p[member]
-	return isCharged && bucket.DrainUntil(now, epoch.Members[member].GetQuotaWeight()).UsedBytes > producerPeakBurstBytes
+	return isCharged && bucket.DrainUntil(now, epoch.GetPeakRate(member)).UsedBytes > float64(epoch.Parameters.ScaleLimit(producerPeakBurstBytes))
 }
 
 // selectBatches omits the batches of members that exceed their peak rate, except for governance actions.

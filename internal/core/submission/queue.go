@@ -91,8 +91,8 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 	if message.Slot >= q.network.GetSlotAt(now.Add(-skewedArrivalDelay)) {
 		lastSlot = min(lastSlot, message.Slot)
 	}
-	nominalLimits := epoch.GetGrownBlockLimits(q.network.Timing, 100*protocol.BlockLimitFactor-100)
-	nominalLimits.SizeBytes = epoch.GetGrownBlockLimits(q.network.Timing, 100*epoch.GetBaseSizeDivisor()-100).SizeBytes
+	nominalLimits := epoch.GetGrownBlockLimits(q.network.Timing, epoch.Parameters.ScaleLimit(100*protocol.BlockLimitFactor)-100)
+	nominalLimits.SizeBytes = epoch.GetGrownBlockLimits(q.network.Timing, epoch.Parameters.ScaleLimit(100*epoch.GetBaseSizeDivisor())-100).SizeBytes
 	limits := BlockLimits(epoch.AddBatchRoom(q.network.Timing, nominalLimits)).scaleLimits(maxQueueBlockCount, 1)
 	var queuedBytes int
 	if index, isFound := q.findSender(from); isFound {

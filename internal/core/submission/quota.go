@@ -13,8 +13,8 @@ import (
 // The byte quota of protocol version 2. Each producer applies it alone. See journal/byte-quota.md.
 const (
 	quotaBurstBytes = 64 << 20
-	// quotaBytesPerSecond is the refill for each unit of weight, which the producers share.
-	quotaBytesPerSecond = 200 << 10
+	// quotaBytesPerOperation converts a member's quota rate to its refill, which the producers share.
+	quotaBytesPerOperation = 1 << 10
 	// Below quotaReserveBytes a producer notifies the sender. The reserve carries what that has
 	// already accepted.
 	quotaReserveBytes = 8 << 20
@@ -96,7 +96,7 @@ func getQuotaBytesPerSecond(epoch *protocol.Epoch, member protocol.MemberIndex) 
 	if int(member) < len(epoch.Members) { // The transport may already know the next epoch.
 		weight = epoch.Members[member].GetQuotaWeight()
 	}
-	return float64(weight) * quotaBytesPerSecond / float64(len(epoch.Producers))
+	return float64(epoch.GetQuotaRate(weight)) * quotaBytesPerOperation / float64(len(epoch.Producers))
 }
 
 // refillBucket returns the current bucket of the member that runs node, and its rate.

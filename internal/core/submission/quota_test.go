@@ -16,10 +16,13 @@ import (
 // secondaryNode is a node of member 5 in newQuotaQueueFixture.
 const secondaryNode = 8
 
+// quotaBytesPerSecond is the refill for a weight of 1 at the minimum capacity.
+const quotaBytesPerSecond = 300 << 10
+
 func newQuotaQueueFixture(t testing.TB) *queueFixture {
 	genesis := protocoltest.NewFixture(8, 4, 4).Genesis
 	members := &genesis.Configuration.Members
-	(*members)[5].QuotaWeight = 1
+	(*members)[5].QuotaWeight, genesis.Configuration.Parameters.CapacityPerSecond = 1, protocol.MinCapacityPerSecond
 	*members = append(*members, new((*members)[5].NewSecondary(1, "127.0.0.1:1", protocol.PublicKey{1}, protocol.PublicKey{2})))
 	network := protocol.NewNetwork(genesis)
 	return &queueFixture{Queue: NewQueue(network, 0), t: t, limits: getBlockLimits(network)}
@@ -42,7 +45,7 @@ func TestQuotaAppliesToTheSendingMemberAcrossItsNodes(t *testing.T) {
 	f := newQuotaQueueFixture(t)
 	first, second := f.newBatch(6, 6, 100), f.newBatch(6, 6, 100)
 	f.quotas.chargeBytes(f.network.GetSlotTime(100), 5, quotaBurstBytes-len(first.Encoded))
-	expected := QuotaMessage{Slot: 100, Delay: quotaReserveBytes * time.Second / (quotaBytesPerSecond / 4)}
+	expected := QuotaMessage{Slot: 100, Delay: (quotaReserveBytes * time.Second / (quotaBytesPerSecond / 4)).Truncate(time.Millisecond)}
 	if actual := f.offerBatch(5, first); actual == nil || *actual != expected || len(f.TakeBatches(100, f.limits)) != 1 {
 		t.Fatalf("expected an included batch and %+v, actual %+v", expected, actual)
 	}
@@ -89,7 +92,7 @@ func TestRouterAvoidsProducersThatRefuseIt(t *testing.T) {
 func TestRouterOverItsQuotaSendsLittleMoreThanProducersAdmit(t *testing.T) {
 	const duration = time.Minute
 	genesis := protocoltest.NewFixture(60, 50, 50).Genesis
-	genesis.Configuration.Members[routingMember].QuotaWeight = 1
+	genesis.Configuration.Members[routingMember].QuotaWeight, genesis.Configuration.Parameters.CapacityPerSecond = 1, protocol.MinCapacityPerSecond
 	h := newHarnessFrom(genesis)
 	for _, queue := range h.queues {
 		queue.quotas.chargeBytes(h.now, routingMember, quotaBurstBytes)

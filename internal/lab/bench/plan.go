@@ -43,6 +43,10 @@ type Options struct {
 	LoadBalancerFile string
 	// SubmitMode is "single" or "bulk". The default depends on the rate.
 	SubmitMode string
+	// CapacityPerSecond is that of genesis. Zero selects the default, or the rate if that is higher.
+	CapacityPerSecond int
+	// PartyCount limits the traffic to the first members, so that the others show the cost of a node that is no party.
+	PartyCount int
 	// Slots overrides the slot duration, the producers per slot and k.
 	Slots labnet.SlotParameters
 	// MergeDepth replaces that of genesis, which is also the longest time between two snapshots.
@@ -156,10 +160,6 @@ func (p *Plan) resolveCluster() (err error) {
 	if spec.HostNetwork != "" && (len(spec.Hosts) == 0 || !slices.Contains(labnet.Networks[:slices.Index(labnet.Networks, spec.Network)+1], spec.HostNetwork)) {
 		return fmt.Errorf("--host-network %q requires --hosts, and must be one of %q that is no slower than %s", spec.HostNetwork, labnet.Networks, spec.Network)
 	}
-	if scenario.hasGreedyMember {
-		spec.QuotaWeight = cmp.Or(spec.QuotaWeight, protocol.DefaultQuotaWeight)
-	}
-	spec.QuotaWeight = cmp.Or(spec.QuotaWeight, protocol.MaxQuotaWeight)
 	spec.IsUneven = scenario.isUneven
 	spec.ProtocolVersion = cmp.Or(scenario.protocolVersion, spec.ProtocolVersion)
 	if spec.ReleasedBinary != "" {
@@ -179,12 +179,28 @@ func (p *Plan) resolveCluster() (err error) {
 	if mergeDepthMs := p.options.MergeDepth.Milliseconds(); mergeDepthMs != 0 {
 		spec.Timing.MergeDepthMs, spec.Timing.EpochGraceMs = mergeDepthMs, min(mergeDepthMs, spec.Timing.EpochGraceMs)
 	}
+	p.resolveCapacity()
 	if err := p.options.Slots.Apply(spec.Timing, spec.Parameters); err != nil {
 		return err
 	}
 	p.accounts, err = workload.NewAccounts(spec.Seed, spec.NodeCount, p.options.AccountCount)
 	spec.WriteBalances = p.accounts.WriteBalances
 	return err
+}
+
+// resolveCapacity sets the capacity that a cooperative would choose for the scenario's rate, and the block rate that it needs.
+func (p *Plan) resolveCapacity() {
+	parameters, expectedRate := p.Spec.Parameters, int(p.scenario.ratePerSecond)
+	if p.scenario.allowsRefusals && p.scenario.isStep {
+		expectedRate /= 2
+	}
+	parameters.CapacityPerSecond = p.options.CapacityPerSecond
+	if parameters.CapacityPerSecond == 0 && expectedRate > protocol.DefaultCapacityPerSecond && cmp.Or(p.Spec.ProtocolVersion, protocol.LatestVersion) >= protocol.Version4 {
+		parameters.CapacityPerSecond = expectedRate
+	}
+	for parameters.ComputeNominalBlockBytes(*p.Spec.Timing) > protocol.MaxBodySizeBytes && parameters.ProducersPerSlot < p.Spec.ProducerCount {
+		parameters.ProducersPerSlot++
+	}
 }
 
 func (p *Plan) resolveFaults() (err error) {
@@ -244,6 +260,9 @@ func (p *Plan) resolveTraffic() error {
 	if scenario.isStep && scenario.recovery > 0 {
 		p.traffic.Segments[1].Duration = scenario.duration
 		p.traffic.Segments = append(p.traffic.Segments, workload.Segment{Duration: scenario.recovery, RatePerSecond: leadInRate})
+	}
+	if partyCount := p.options.PartyCount; partyCount > 0 && partyCount < len(p.senders) {
+		p.traffic.Senders, p.traffic.ExcludedCreditors = p.senders[:partyCount], append(p.traffic.ExcludedCreditors, p.senders[partyCount:]...)
 	}
 	if scenario.hasGreedyMember {
 		p.addGreedyTraffic()

@@ -44,6 +44,7 @@ func startCluster(ctx context.Context, spec *Spec, options devnet.Options, start
 	if err := cmp.Or(conditions.validateNetwork(), spec.validateReleasedBinary()); err != nil {
 		return nil, err
 	}
+	spec.pinNodes(&options)
 	d, err := devnet.Open(ctx, options)
 	if err != nil {
 		return nil, err

@@ -48,6 +48,8 @@ type Spec struct {
 	ProtocolVersion uint32
 	// QuotaWeight is that of devnet.Layout.
 	QuotaWeight uint16
+	// CoresPerNode, unless zero, pins each local node to that many cores of its own, from FirstCore on. It needs taskset.
+	CoresPerNode, FirstCore int
 
 	// DisableStallRefusal starts each node with --ignore-stalls.
 	DisableStallRefusal bool

@@ -9,7 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// The limits of the operations that are not terminal. Beyond them new attempts get ErrOverloaded.
+// The limits of the operations that are not terminal, for the default capacity. Beyond them new attempts get ErrOverloaded.
 const (
 	maxBacklogCount     = 250_000
 	maxBacklogSizeBytes = 128 << 20
@@ -68,9 +68,10 @@ func (b *leakyBucket) isFull() bool {
 }
 
 func (l *loadLimiter) checkCapacity(count, sizeBytes int) error {
-	maxCount := cmp.Or(l.config.MaxOperationCount, maxBacklogCount)
-	if len(l.table.records)+count > maxCount || l.table.backlog.sizeBytes+l.table.blocked.sizeBytes+sizeBytes > maxBacklogSizeBytes {
-		return fmt.Errorf("%w: its outbox is at the limit of %d operations or %d bytes", ErrOverloaded, maxCount, maxBacklogSizeBytes)
+	parameters := &l.final.Configuration.Parameters
+	maxCount, maxSizeBytes := cmp.Or(l.config.MaxOperationCount, parameters.ScaleLimit(maxBacklogCount)), parameters.ScaleLimit(maxBacklogSizeBytes)
+	if len(l.table.records)+count > maxCount || l.table.backlog.sizeBytes+l.table.blocked.sizeBytes+sizeBytes > maxSizeBytes {
+		return fmt.Errorf("%w: its outbox is at the limit of %d operations or %d bytes", ErrOverloaded, maxCount, maxSizeBytes)
 	}
 	return nil
 }

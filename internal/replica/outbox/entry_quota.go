@@ -18,9 +18,10 @@ func (l *loadLimiter) checkEntryQuota(operation *protocol.Operation) error {
 	}
 	// minEntryAllowance covers one entry for each pending operation.
 	pendingCost := int64(l.table.returnCounts[operation.Member]) * (ledger.GetEntryCost(protocol.KindReturn) - 1)
-	if allowance := l.final.GetEntryAllowance(operation.Member, l.getFinalTimeMs()) - pendingCost; allowance < minEntryAllowance {
+	minAllowance := int64(l.final.Configuration.Parameters.ScaleLimit(minEntryAllowance))
+	if allowance := l.final.GetEntryAllowance(operation.Member, l.getFinalTimeMs()) - pendingCost; allowance < minAllowance {
 		return fmt.Errorf("%w: member %q has %d entries of its quota left, expected at least %d; a higher quota_weight refills it faster",
-			ErrOverloaded, l.final.Configuration.GetMemberName(operation.Member), allowance, minEntryAllowance)
+			ErrOverloaded, l.final.Configuration.GetMemberName(operation.Member), allowance, minAllowance)
 	}
 	return nil
 }

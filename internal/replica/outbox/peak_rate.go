@@ -17,12 +17,11 @@ func (l *loadLimiter) checkPeakRate(now time.Time) error {
 		l.peak = submission.PeakBucket{}
 		return nil
 	}
-	quotaWeight := configuration.Members[l.config.Self].GetQuotaWeight()
-	l.peak = l.peak.DrainUntil(now, quotaWeight)
-	if l.peak.UsedBytes > peakBurstBytes {
-		bytesPerSecond := quotaWeight * submission.PeakBytesPerSecondPerWeight
+	operationsPerSecond := configuration.GetPeakRate(l.config.Self)
+	l.peak = l.peak.DrainUntil(now, operationsPerSecond)
+	if l.peak.UsedBytes > float64(configuration.Parameters.ScaleLimit(peakBurstBytes)) {
 		return fmt.Errorf("%w: its member exceeds its peak rate of %d operations or %d bytes per second; a higher quota_weight raises it",
-			ErrOverloaded, bytesPerSecond/submission.MinPeakCostBytes, bytesPerSecond)
+			ErrOverloaded, operationsPerSecond, operationsPerSecond*submission.MinPeakCostBytes)
 	}
 	return nil
 }

@@ -16,9 +16,9 @@ func TestPeakRateLimitsAdmissionWithoutQueueDelay(t *testing.T) {
 		quotaWeight              uint16
 		sizeBytes, expectedCount int
 	}{
-		"small operations": {0, 100, 40_000 + 20*10_000},
-		"2 KiB operations": {0, 2048, 10_000 + 20*2500},
-		"quota weight 1":   {1, 100, 40_000 + 20*1000},
+		"small operations": {0, 100, 40_000 + 20*15_000},
+		"2 KiB operations": {0, 2048, 10_000 + 20*3750 + requestOperationCount/2},
+		"quota weight 1":   {1, 100, 40_000 + 20*1500},
 		"quota weight 40":  {40, 100, 800_000},
 	} {
 		fixture := protocoltest.NewFixture(4, 4, 4)

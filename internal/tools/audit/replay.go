@@ -75,11 +75,11 @@ func (r *replayer) addEntry(entry ledger.Entry) error {
 		}
 	}
 	parameters := &r.head.Configuration.Parameters
-	maxBlockCount := protocol.BlockLimitFactor * parameters.MaxBlockOperations
+	maxBlockCount := parameters.ScaleLimit(protocol.BlockLimitFactor * parameters.MaxBlockOperations)
 	if r.head.Configuration.IsVersion4() {
 		maxBlockCount += ledger.MaxResumedOperationCount
 	}
-	r.maxEntryCount = max(r.maxEntryCount, parameters.MaxMergesetOperations+maxBlockCount)
+	r.maxEntryCount = max(r.maxEntryCount, parameters.ScaleLimit(parameters.MaxMergesetOperations)+maxBlockCount)
 	if len(r.pending) >= r.maxEntryCount && len(r.pending) >= r.maxEntryCount+min(r.countTimeouts(), ledger.MaxTimeoutsPerBlock) {
 		return fmt.Errorf("position %d: slot %d exceeds the maximum of %d entries in one chain block", entry.Position, entry.Slot, r.maxEntryCount)
 	}
