@@ -38,26 +38,40 @@ func (s *Store) ScreenIDs(operations []protocol.Operation) {
 	if len(operations) == 0 {
 		return
 	}
-	isInHistory, hasOldIDs := s.isDecidedByHistory(s.GetCoverage(), operations[0].Member), s.ids.NeedsScreening(idindex.ScopeHistory)
-	groupSize := readerKeyCount
-	if isInHistory && !s.history.HasUnfilteredKeys() {
-		groupSize = len(operations)
-	} else if !isInHistory && !hasOldIDs {
+	coverage, hasOldIDs, isHistoryLarge := s.GetCoverage(), s.ids.NeedsScreening(idindex.ScopeHistory), s.history.HasUnfilteredKeys()
+	if s.isDecidedByHistory(coverage, operations[0].Member) {
+		groupSize := len(operations)
+		if isHistoryLarge {
+			groupSize = readerKeyCount
+		}
+		runInParallel(operations, groupSize, func(group []protocol.Operation) { s.screenOwnIDs(group, hasOldIDs || isHistoryLarge) })
 		return
 	}
-	runInParallel(operations, groupSize, func(group []protocol.Operation) {
-		keys := make([]protocol.OperationKey, 0, 2*readerKeyCount)
-		for index := range group {
-			if key := group[index].GetKey(); !isInHistory {
-				keys = append(keys, key, key.ToggleExpiryMarker())
-			} else if mayExist, _ := s.history.MayHaveOwnID(key); mayExist && hasOldIDs {
-				_, _ = s.ResolveID(key) // It brings the pages of a repeat into the page cache.
-			}
+	firstKnownPosition, _ := coverage.GetFirstKnownID()
+	if readsHistory := isHistoryLarge && firstKnownPosition > 0; hasOldIDs || readsHistory {
+		runInParallel(operations, readerKeyCount, func(group []protocol.Operation) { s.screenIndexedIDs(group, readsHistory) })
+	}
+}
+
+// screenOwnIDs with readsRepeats also brings the pages for the IDs that exist into the page cache.
+func (s *Store) screenOwnIDs(operations []protocol.Operation, readsRepeats bool) {
+	for index := range operations {
+		if mayExist, _ := s.history.MayHaveOwnID(operations[index].GetKey()); mayExist && readsRepeats {
+			_, _ = s.ResolveID(operations[index].GetKey())
 		}
-		if len(keys) > 0 {
-			s.ids.Screen(keys, idindex.ScopeHistory)
-		}
-	})
+	}
+}
+
+// screenIndexedIDs with readsHistory also brings the pages of the member history's index into the page cache.
+func (s *Store) screenIndexedIDs(operations []protocol.Operation, readsHistory bool) {
+	keys := make([]protocol.OperationKey, 0, 2*readerKeyCount)
+	for index := range operations {
+		keys = append(keys, operations[index].GetKey(), operations[index].GetKey().ToggleExpiryMarker())
+	}
+	s.ids.Screen(keys, idindex.ScopeHistory)
+	for index := 0; readsHistory && index < len(operations); index++ {
+		_, _ = s.ResolveID(operations[index].GetKey())
+	}
 }
 
 // isDecidedByHistory reports whether the member history has every entry of member.

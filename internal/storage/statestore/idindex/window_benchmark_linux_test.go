@@ -3,6 +3,7 @@ package idindex
 import (
 	"errors"
 	"flag"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -33,10 +35,33 @@ func logMemoryAndLookups(b *testing.B, index *Index, slotCount uint64) {
 		}
 	}
 	lookupDuration := time.Since(startTime) / lookupCount
+	after := index.GetStatistics()
+	var screenedDuration time.Duration
+	keys := make([]protocol.OperationKey, 10_000)
+	for first := uint64(0); first < lookupCount; first += uint64(len(keys)) {
+		for offset := range keys {
+			keys[offset] = getKey(1<<51 + first + uint64(offset))
+		}
+		for group := range slices.Chunk(keys, ledger.PrefetchWindowSize) {
+			index.Screen(group, ScopeWindow)
+		}
+		startTime = time.Now()
+		for group := range slices.Chunk(keys, ledger.PrefetchWindowSize) {
+			index.Prefetch(group)
+			for _, key := range group {
+				if _, isFound, err := index.FindInWindow(key); isFound || err != nil {
+					b.Fatalf("fresh key %v: found %t, error %v", key, isFound, err)
+				}
+			}
+		}
+		screenedDuration += time.Since(startTime)
+	}
+	b.Logf("%.2f probes; after screening %s and %.2f probes", float64(after.ProbeCount-before.ProbeCount)/lookupCount,
+		screenedDuration/lookupCount, float64(index.GetStatistics().ProbeCount-after.ProbeCount)/lookupCount)
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.Logf("hour %d: %d runs, filters %d MiB, peak resident %d MiB; a fresh ID takes %s and %.3f page reads", slotCount/hourSlotCount, before.RunCount,
-		before.FilterSizeBytes>>20, usage.Maxrss>>10, lookupDuration, float64(index.GetStatistics().PageReadCount-before.PageReadCount)/lookupCount)
+		before.FilterSizeBytes>>20, usage.Maxrss>>10, lookupDuration, float64(after.PageReadCount-before.PageReadCount)/lookupCount)
 }
 
 // BenchmarkWindowOfRunningNode finishes the merges before the next memtable fills, as at the real rate.
