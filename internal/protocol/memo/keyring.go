@@ -5,7 +5,6 @@ import (
 	"crypto/ecdh"
 	"crypto/hmac"
 	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"slices"
@@ -132,12 +131,13 @@ func (k *Keyring) HasPrefix(operation *protocol.Operation, prefix string) bool {
 	return string(plaintext) == prefix
 }
 
-// GetFingerprint identifies the set of keys, and so the memos that the keyring can open. It is not secret.
-func (k *Keyring) GetFingerprint() (fingerprint protocol.Hash) {
-	for publicKey := range k.privateKeys {
-		subtle.XORBytes(fingerprint[:], fingerprint[:], publicKey[:])
+// GetPrivateKeys returns a copy of the keys, by public key.
+func (k *Keyring) GetPrivateKeys() map[protocol.PublicKey][32]byte {
+	keys := map[protocol.PublicKey][32]byte{}
+	for publicKey, privateKey := range k.privateKeys {
+		keys[publicKey] = [32]byte(privateKey.Bytes())
 	}
-	return fingerprint
+	return keys
 }
 
 // ComputeKeyedDigest returns the HMAC of digest under the oldest memo key, which all nodes of the member keep.

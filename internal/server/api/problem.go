@@ -97,7 +97,7 @@ func (s *server) convertToProblem(err error) *client.Problem {
 		return withReason("DS0H", newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized, "%v", err))
 	case errors.Is(err, outbox.ErrOutcomeUnknown):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeOutcomeUnknown, "%v", err)
-	case errors.Is(err, outbox.ErrUndetermined):
+	case errors.Is(err, outbox.ErrUndetermined), errors.Is(err, statestore.ErrReindexing):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	case errors.Is(err, outbox.ErrOverloaded):
 		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%v", err)

@@ -25,8 +25,7 @@ import (
 // referenceSchemeVersion must rise with every change to the result of listReferences.
 const referenceSchemeVersion = "5"
 
-// NewReferenceFactory returns the statestore.Config.NewReferences that searches need. A change of memoKeys
-// rebuilds the index, since a new key can open memos that were unreadable.
+// NewReferenceFactory returns the statestore.Config.NewReferences that searches need.
 func NewReferenceFactory(self protocol.MemberIndex, memoKeys [][32]byte) func(*protocol.Network) (memberhistory.References, error) {
 	return func(network *protocol.Network) (memberhistory.References, error) {
 		keyring, err := memo.NewKeyring(network, self, memoKeys)
@@ -35,7 +34,8 @@ func NewReferenceFactory(self protocol.MemberIndex, memoKeys [][32]byte) func(*p
 		}
 		index := duplicatecheck.Index{Self: self, Keyring: keyring}
 		return memberhistory.References{
-			Version:         referenceSchemeVersion + " " + keyring.GetFingerprint().String(),
+			Version:         referenceSchemeVersion,
+			MemoKeys:        keyring.GetPrivateKeys(),
 			Extract:         func(entry ledger.Entry) []string { return listReferences(index, entry, false) },
 			ExtractVersion3: func(entry ledger.Entry) []string { return listReferences(index, entry, true) },
 		}, nil

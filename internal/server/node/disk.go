@@ -46,6 +46,9 @@ func (n *node) listStorageWarnings() (warnings []string) {
 		}
 		warnings = append(warnings, warning)
 	}
+	if err := n.state.CheckReferences(); err != nil {
+		warnings = append(warnings, fmt.Sprintf("searches, payment files and returns get 503: %v", err))
+	}
 	for _, disputed := range n.state.GetDisputedRanges() {
 		warnings = append(warnings, fmt.Sprintf("the backfill of the positions %d to %d could not confirm their times, so the times of this member's entries there may be wrong",
 			disputed.FirstPosition, disputed.EndPosition-1))

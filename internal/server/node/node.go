@@ -172,7 +172,7 @@ func (n *node) newStateConfig() statestore.Config {
 	return statestore.Config{
 		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.member, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
 		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true, MaxIDFilterSizeBytes: n.MaxIDFilterSizeBytes,
-		NewReferences: n.newReferences,
+		NewReferences: api.NewReferenceFactory(n.member, n.Keys.Memo),
 	}
 }
 

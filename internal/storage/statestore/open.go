@@ -142,7 +142,7 @@ func (s *Store) openFiles() (err error) {
 	}
 	historyConfig := memberhistory.Config{
 		FS: fs, Directory: s.getPath(memberHistoryDirectory), Member: s.config.Self, References: references, MemtableElementCount: s.limits.historyMemtableElementCount,
-		LargeRunElementCount: s.limits.historyLargeRunElementCount, CorrectSlot: s.readCorrectedSlot,
+		LargeRunElementCount: s.limits.historyLargeRunElementCount, CorrectSlot: s.readCorrectedSlot, ReportError: s.cancel,
 	}
 	if err := s.repairHistory(historyConfig); err != nil {
 		return err

@@ -2,6 +2,8 @@ package statestore
 
 import (
 	"iter"
+	"math"
+	"slices"
 	"sort"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -9,12 +11,16 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
+// ErrReindexing is the retryable error of a search by reference while the index is incomplete.
+var ErrReindexing = memberhistory.ErrReindexing
+
 // loadReferences returns the result of Config.NewReferences, with an Extract that applies ExtractVersion3 where that is due.
 func (s *Store) loadReferences() (memberhistory.References, error) {
 	if s.config.NewReferences == nil {
 		return memberhistory.References{}, nil
 	}
 	references, err := s.config.NewReferences(s.config.Network)
+	references.FindFirstUse = s.findMemoKeyListing
 	if extract := references.Extract; references.ExtractVersion3 != nil {
 		references.Extract = func(entry ledger.Entry) []string {
 			if s.MayPredateVersion4(entry.Slot) {
@@ -25,6 +31,25 @@ func (s *Store) loadReferences() (memberhistory.References, error) {
 	}
 	return references, err
 }
+
+// findMemoKeyListing returns the position from which the ledger lists key for the member, or math.MaxUint64.
+func (s *Store) findMemoKeyListing(key protocol.PublicKey) uint64 {
+	isListed := func(configuration *protocol.Configuration) bool {
+		return int(s.config.Self) < len(configuration.Members) && slices.Contains(configuration.Members[s.config.Self].Keys.Memo, key)
+	}
+	if isListed(&s.config.Network.Configuration) {
+		return 0
+	}
+	for _, transition := range s.GetTransitions() {
+		if isListed(transition.Configuration) {
+			return transition.Certificate.Checkpoint.LedgerSize
+		}
+	}
+	return math.MaxUint64
+}
+
+// CheckReferences is that of memberhistory.History.
+func (s *Store) CheckReferences() error { return s.history.CheckReferences() }
 
 // MayPredateVersion4 reports whether an operation that executed in slot can have been signed before the activation
 // of protocol version 4. The result for a committed slot never changes.

@@ -9,9 +9,13 @@ import (
 )
 
 // IterateCandidates yields, latest first, a superset of the entries before position end that have any of references.
-// The caller can usually dismiss an entry for less than the References.Extract that FindByReference spends on each.
+// The caller can usually dismiss an entry for less than the References.Extract that FindByReference spends on each. It can yield ErrReindexing.
 func (h *History) IterateCandidates(references []string, end uint64) iter.Seq2[ledger.Entry, error] {
 	return func(yield func(ledger.Entry, error) bool) {
+		if err := h.CheckReferences(); err != nil {
+			yield(ledger.Entry{}, err)
+			return
+		}
 		// A page that ends before the history does would cost a second query of the index.
 		for stored, err := range h.iterateRecords(h.hashReferences(references), Page{End: math.MaxUint64, IsDescending: true}) {
 			if err != nil {

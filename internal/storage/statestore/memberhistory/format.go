@@ -6,6 +6,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
 // The first byte of a record is its type, which also versions its format.
@@ -74,7 +75,8 @@ type recordHeader struct {
 // record is a header, followed by items in ledger order.
 type record struct {
 	recordHeader
-	items []item
+	items    []item
+	location recordlog.Location // Set only by readRecordWith.
 }
 
 func (h recordHeader) appendTo(buffer []byte) []byte {
@@ -130,7 +132,7 @@ func readRecordHeader(reader *codec.Reader) recordHeader {
 
 func readRecord(reader *codec.Reader) *record {
 	header := readRecordHeader(reader)
-	return &record{header, codec.ReadList(reader, "entry count", math.MaxInt, func(reader *codec.Reader) item {
+	return &record{recordHeader: header, items: codec.ReadList(reader, "entry count", math.MaxInt, func(reader *codec.Reader) item {
 		entry := ReadEntry(reader)
 		return item{entry, codec.ReadList(reader, "posting count", math.MaxInt, func(reader *codec.Reader) Line {
 			posting := ledger.Posting{Member: header.member, Account: reader.ReadBytes("account name", protocol.MaxAccountNameBytes)}

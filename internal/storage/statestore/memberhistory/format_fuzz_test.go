@@ -13,7 +13,7 @@ import (
 func FuzzValuesRoundTrip(f *testing.F) {
 	entry := ledger.Entry{Position: 3, Slot: 9, Outcome: protocol.OutcomeApplied, Operation: new(protocoltest.NewTransfer(1, 0, 1, 5, 1000))}
 	header := recordHeader{forwardRecordType, 0, 300, Range{2, 300, 8}}
-	f.Add((&record{header, []item{{entry, []Line{{entry, entry.GetPostings()[0], RunningBalance{Balance: 7}}}}}}).appendTo(nil))
+	f.Add((&record{recordHeader: header, items: []item{{entry, []Line{{entry, entry.GetPostings()[0], RunningBalance{Balance: 7}}}}}}).appendTo(nil))
 	f.Add((&record{recordHeader: header}).appendTo(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if stored, err := codec.Decode(payload, readRecord); err == nil && !bytes.Equal(payload, stored.appendTo(nil)) {

@@ -51,6 +51,8 @@ type Config struct {
 	LargeRunElementCount int
 	// MemtableElementCount is that of keyindex.Config. Zero selects the default.
 	MemtableElementCount int
+	// ReportError, unless nil, receives the error that ends the indexing in the background.
+	ReportError func(error)
 }
 
 // History is the history of one member. It is safe for concurrent use.
@@ -62,6 +64,9 @@ type History struct {
 	cache      recordCache
 	tail       tail
 	missCount  atomic.Uint64
+
+	referenceSecret [16]byte
+	reindexing      reindexing
 
 	writeMutex sync.Mutex
 	loggedSize uint64 // The member has no entry from here up to ledgerSize.
@@ -78,7 +83,7 @@ func Open(config Config) (*History, error) {
 		return nil, err
 	}
 	index, err := keyindex.Open(keyindex.Config{
-		FS: fs, Directory: fs.PathJoin(config.Directory, IndexDirectory), Scheme: fmt.Sprintf("%d/%s", keySchemeVersion, config.References.Version),
+		FS: fs, Directory: fs.PathJoin(config.Directory, IndexDirectory), Scheme: keySchemeVersion,
 		MemtableElementCount: cmp.Or(config.MemtableElementCount, defaultMemtableElementCount), LargeRunElementCount: config.LargeRunElementCount, SyncLog: log.Sync,
 	})
 	if err != nil {
@@ -132,6 +137,9 @@ func (h *History) readRecordWith(readPayload func(recordlog.Location) ([]byte, e
 		return nil, err
 	}
 	stored, err := h.decodeRecord(payload)
+	if err == nil {
+		stored.location = location
+	}
 	for index := 0; err == nil && index < len(stored.items); index++ {
 		current := &stored.items[index]
 		err = h.correctSlot(&current.Entry)
@@ -161,17 +169,33 @@ func (h *History) decodeRecord(payload []byte) (*record, error) {
 }
 
 // StartIndexing indexes the records that the index lacks, and from then on each new one. It is apart from
-// Open because References.Extract may need the epochs that the owner's recovery adds.
+// Open because References.Extract may need the epochs that the owner's recovery adds. The references that
+// the index lacks of older records follow in the background.
 func (h *History) StartIndexing() error {
+	if err := h.indexLogTail(); err != nil {
+		return err
+	}
+	return h.startReindexing()
+}
+
+func (h *History) indexLogTail() error {
 	h.writeMutex.Lock()
 	defer h.writeMutex.Unlock()
 	h.isIndexing = true
+	if err := h.loadReferenceStateLocked(); err != nil {
+		return err
+	}
+	unindexed := h.reindexing.state.unindexed
 	return h.log.Scan(h.index.GetLastLocation(), func(location recordlog.Location, payload []byte) error {
 		stored, err := h.decodeRecord(payload)
 		if err != nil {
 			return err
 		}
-		return h.indexRecordLocked(stored, h.config.References.listRecordKeys(stored), location)
+		var references []string
+		if stored.FirstPosition < unindexed.FirstPosition || stored.EndPosition > unindexed.EndPosition {
+			references = h.config.References.listRecordKeys(stored)
+		}
+		return h.indexRecordLocked(stored, references, location)
 	})
 }
 
@@ -309,11 +333,11 @@ func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string
 
 // splitRecords returns at least one record. Together they cover exactly covered.
 func splitRecords(items []item, covered Range) []*record {
-	last := &record{recordHeader{Range: covered}, items}
+	last := &record{recordHeader: recordHeader{Range: covered}, items: items}
 	records, sizeBytes, itemCount := []*record{last}, 0, 0
 	for _, current := range items {
 		if sizeBytes >= targetRecordSizeBytes {
-			next := &record{recordHeader{Range: Range{current.Position, covered.EndPosition, current.Slot}}, last.items[itemCount:]}
+			next := &record{recordHeader: recordHeader{Range: Range{current.Position, covered.EndPosition, current.Slot}}, items: last.items[itemCount:]}
 			last.EndPosition, last.items = current.Position, last.items[:itemCount]
 			records, last = append(records, next), next
 			sizeBytes, itemCount = 0, 0
@@ -336,6 +360,7 @@ func (h *History) Sync() (err error) {
 
 // Close syncs and closes the history.
 func (h *History) Close() error {
+	h.reindexing.stopWorker()
 	err := h.Sync()
 	h.tail.excludePositionsBefore(math.MaxUint64)
 	h.writeMutex.Lock()

@@ -130,21 +130,3 @@ func TestRestartIndexesOnlyTheTailOfTheLog(t *testing.T) {
 		t.Fatalf("expected at most %d entries to be indexed again, actual %d", 2*memtableElementCount, actual)
 	}
 }
-
-func TestStoredIndexConfirmsNoReferenceWithoutTheSecret(t *testing.T) {
-	entries := generateEntries(rand.New(rand.NewPCG(3, 0)), 500)
-	config := Config{FS: vfs.NewMem(), Directory: "/history", References: newAmountReferences(7), MemtableElementCount: 50}
-	config.References.Secret = [16]byte{1}
-	history := openHistory(t, config)
-	require.NoError(t, history.Add(slices.Values(entries), testAccounts, uint64(len(entries))))
-	require.NoError(t, history.Close())
-	for secret, isConfirmed := range map[[16]byte]bool{{1}: true, {}: false} {
-		config.References.Secret = secret
-		history, err := Open(config) // Without StartIndexing, it has only the stored runs.
-		require.NoError(t, err)
-		found, err := history.FindByReference(Page{End: uint64(len(entries)), Limit: 1}, "3")
-		require.NoError(t, err)
-		require.Equal(t, isConfirmed, len(found) > 0)
-		require.NoError(t, history.Close())
-	}
-}

@@ -2,8 +2,6 @@ package memberhistory
 
 import (
 	"encoding/binary"
-	"runtime"
-	"sync"
 
 	"github.com/dchest/siphash"
 
@@ -11,9 +9,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// keySchemeVersion must rise with every change to the keys of an existing entry. The next start then
+// keySchemeVersion must rise with every change to the keys of an existing entry, other than its references. The next start then
 // rebuilds the index from the log.
-const keySchemeVersion = 2
+const keySchemeVersion = "2"
 
 // The first byte of an index key.
 const (
@@ -25,55 +23,6 @@ const (
 	operationKeyPrefix    = 'o'
 	referenceKeyPrefix    = 'r'
 )
-
-// References defines the keys by which FindByReference finds entries, such as an EndToEndId.
-type References struct {
-	// Version must change whenever Extract would give other keys for a stored entry. The next start then
-	// rebuilds the index, which takes time in proportion to the history.
-	Version string
-	// Extract returns the keys of entry. It is called concurrently, and during commits. Only keyed
-	// hashes of its results are stored. Nil means that no entry has any.
-	Extract func(entry ledger.Entry) []string
-	// ExtractVersion3, unless nil, replaces Extract for the entries that may have been signed before protocol version 4.
-	// The owner of the history applies it.
-	ExtractVersion3 func(entry ledger.Entry) []string
-	// Secret keys those hashes, and must change only with Version. It is never stored, unlike the index's own hash key.
-	Secret [16]byte
-}
-
-func (r References) listKeys(entry ledger.Entry) []string {
-	if r.Extract == nil {
-		return nil
-	}
-	return r.Extract(entry)
-}
-
-// minParallelItemCount is the number of items per goroutine from which listAllKeys is worth its start.
-const minParallelItemCount = 256
-
-// listAllKeys returns the keys of each record. A debtor can make each Extract cost a key agreement, so a large commit uses every core.
-func (r References) listAllKeys(records []*record, itemCount int) [][]string {
-	keys, workerCount := make([][]string, len(records)), min(runtime.GOMAXPROCS(0), 1+itemCount/minParallelItemCount)
-	extractShare := func(firstIndex int) {
-		for index := firstIndex; index < len(records); index += workerCount {
-			keys[index] = r.listRecordKeys(records[index])
-		}
-	}
-	var workers sync.WaitGroup
-	for firstIndex := 1; firstIndex < workerCount; firstIndex++ {
-		workers.Go(func() { extractShare(firstIndex) })
-	}
-	extractShare(0)
-	workers.Wait()
-	return keys
-}
-
-func (r References) listRecordKeys(stored *record) (keys []string) {
-	for _, current := range stored.items {
-		keys = append(keys, r.listKeys(current.Entry)...)
-	}
-	return keys
-}
 
 // category is what a listing can select besides the counterparty. An entry has exactly one.
 type category struct {
@@ -107,7 +56,7 @@ func hashName[T string | []byte](h *History, prefix byte, name T) uint64 {
 }
 
 func (h *History) hashReference(reference string) uint64 {
-	secret := &h.config.References.Secret
+	secret := &h.referenceSecret
 	digest := siphash.Hash(binary.LittleEndian.Uint64(secret[:8]), binary.LittleEndian.Uint64(secret[8:]), []byte(reference))
 	return hashName(h, referenceKeyPrefix, binary.BigEndian.AppendUint64(make([]byte, 0, 8), digest))
 }

@@ -24,8 +24,16 @@ func (h *History) appendOwnIDKeys(keys []uint64, stored *record, hasOperationKey
 // MayHaveOwnID returns false only if the history has no entry under key, which is the member's, or under the key of its
 // expiry markers. For a new ID it reads about one page, or none if the ID is dated after the older ones.
 func (h *History) MayHaveOwnID(key protocol.OperationKey) (bool, error) {
-	base := key.GetMarkerBase()
-	return h.index.MayContain(h.hashOperationKey(base), uint64(base.GetTimeMs()))
+	if h.CheckReferences() == nil {
+		base := key.GetMarkerBase()
+		return h.index.MayContain(h.hashOperationKey(base), uint64(base.GetTimeMs()))
+	}
+	// An index of disk format 3 gets the results of appendOwnIDKeys together with its references.
+	mayExist, err := h.index.MayContain(h.hashOperationKey(key), 0)
+	if mayExist || err != nil {
+		return mayExist, err
+	}
+	return h.index.MayContain(h.hashOperationKey(key.ToggleExpiryMarker()), 0)
 }
 
 // HasUnfilteredKeys reports whether MayHaveOwnID reads the disk for most new IDs that are not dated.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory/keyindex"
@@ -56,7 +57,18 @@ func TestOwnIDsAreFoundBeforeAndAfterTheMigrationOfTheIndex(t *testing.T) {
 	require.NoError(t, history.Close())
 
 	replaceIndexByFormat3(t, config)
+	isReleased := make(chan struct{})
+	config.References.Extract = func(entry ledger.Entry) []string {
+		if entry.Position > entryCount*9/10 {
+			<-isReleased
+		}
+		return nil
+	}
 	history = openHistory(t, config)
+	require.ErrorIs(t, history.CheckReferences(), ErrReindexing)
+	requireOwnIDs(history)
+	close(isReleased)
+	history.reindexing.worker.Wait()
 	requireOwnIDs(history)
 	before := history.GetIndexStatistics().SearchCount
 	mayExist, err := history.MayHaveOwnID(protocol.OperationKey{ID: protocol.SetIDTime(protocol.OperationID{}, 2*entryCount)})

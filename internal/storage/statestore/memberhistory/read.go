@@ -179,8 +179,11 @@ func (h *History) ListEntries(filter Filter, page Page) ([]ledger.Entry, error) 
 	}, keys...)
 }
 
-// FindByReference returns a page of the entries for which References.Extract gives any of references.
+// FindByReference returns a page of the entries for which References.Extract gives any of references, or ErrReindexing.
 func (h *History) FindByReference(page Page, references ...string) ([]ledger.Entry, error) {
+	if err := h.CheckReferences(); err != nil {
+		return nil, err
+	}
 	return h.readMatchingEntries(page, func(candidate item) bool {
 		return slices.ContainsFunc(h.config.References.listKeys(candidate.Entry), func(key string) bool { return slices.Contains(references, key) })
 	}, h.hashReferences(references)...)

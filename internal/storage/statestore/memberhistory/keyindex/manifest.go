@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,8 +18,7 @@ import (
 
 const manifestFileName = "manifest"
 
-// manifest is the durable state of an index. Its file has two frames. Release 0.3.0 ignores the second, and an index
-// without it counts as damaged: its runs have no times, on which MayContain relies.
+// manifest is the durable state of an index. Its file has two frames. Disk format 3 has only the first, and ignores a second.
 type manifest struct {
 	scheme  string
 	hashKey [2]uint64
@@ -55,6 +55,10 @@ func (i *Index) readManifest() (*manifest, error) {
 	stored, err := durablefile.DecodeFrame(file, readFirstFrame)
 	if err != nil {
 		return nil, err
+	}
+	var isFormat3 bool // That format ends the scheme with a slash and the version of the references.
+	if stored.scheme, _, isFormat3 = strings.Cut(stored.scheme, "/"); isFormat3 {
+		return stored, nil
 	}
 	return durablefile.DecodeFrame(file, stored.readSecondFrame)
 }
