@@ -86,6 +86,7 @@ type Router struct {
 	// node would miss one send deadline after another.
 	sendDeadline time.Time
 	timerDelay   time.Duration
+	signingDelay time.Duration
 
 	tracked      map[protocol.Hash]*trackedBatch
 	trackedUsage usage
@@ -131,6 +132,8 @@ type Conditions struct {
 	Schedule protocol.Schedule
 	// QueueDelay is how long messages and commits wait for this node.
 	QueueDelay time.Duration
+	// SigningDelay is how long a new batch waits for an external signer before it leaves.
+	SigningDelay time.Duration
 	// HasLinkDelay is set while blocks wait for links.
 	HasLinkDelay bool
 }
@@ -138,6 +141,7 @@ type Conditions struct {
 // SetConditions replaces the conditions.
 func (r *Router) SetConditions(conditions Conditions) {
 	r.history.schedule, r.queueDelay, r.links.hasDelay = conditions.Schedule, conditions.QueueDelay, conditions.HasLinkDelay
+	r.signingDelay = conditions.SigningDelay
 }
 
 // AddOperation queues an operation of the node's member. It must be encodable and have its expiry.

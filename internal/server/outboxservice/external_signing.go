@@ -22,6 +22,9 @@ import (
 // maxQueuedUnsignedCount bounds the messages that wait for signatures. On overflow the message is dropped.
 const maxQueuedUnsignedCount = 256
 
+// maxSigningMargin bounds how much earlier the router sends for the sake of the signer. A later batch leaves with its resend.
+const maxSigningMargin = 300 * time.Millisecond
+
 // unsignedMessage holds the batches of one submission.BatchMessage that lack their signatures.
 type unsignedMessage struct {
 	envelope protocol.Envelope
@@ -37,6 +40,8 @@ type externalSigning struct {
 	queue   chan unsignedMessage
 	// oldestQueuedAt is that of the message that is being signed, or nil.
 	oldestQueuedAt atomic.Pointer[time.Time]
+	// delay is a time.Duration: a decaying maximum of how long messages waited for their signatures.
+	delay atomic.Int64
 }
 
 // openExternalSigning adds Config.ExternalSigners to the payment keys.
@@ -150,6 +155,7 @@ func (s *Service) runSigning() error {
 			queued.message.Batches = s.signBatches(queued.message.Batches)
 			s.signing.oldestQueuedAt.Store(nil)
 			s.sendSigned(queued.envelope, queued.message)
+			s.signing.delay.Store(max(s.signing.delay.Load()*7/8, int64(min(time.Since(queued.queuedAt), maxSigningMargin))))
 		}
 	}
 }

@@ -3,6 +3,7 @@ package outboxservice
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -114,5 +115,32 @@ func TestSigningBacklogCausesRefusals(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		require.ErrorIs(t, err, outbox.ErrSignerUnavailable)
+	})
+}
+
+func TestSignedBatchLeavesBeforeItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, node, signer := startExternalCluster(t)
+		signer.delayMs.Store(maxSigningMargin.Milliseconds())
+		requireError(t, nil, node.stopService())
+		leadTimes, seen := make(chan time.Duration, 2), map[protocol.Hash]bool{}
+		var mutex sync.Mutex
+		node.config.Send = func(envelope protocol.Envelope) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if message := envelope.Message.(*submission.BatchMessage); !seen[message.Batches[0].Digest] {
+				seen[message.Batches[0].Digest] = true
+				leadTimes <- time.Until(node.config.Network.GetSlotTime(message.Slot))
+			}
+		}
+		node.openService()
+		sendTransfer := func(number uint64) time.Duration {
+			synctest.Wait()
+			node.HandleConditions(submission.Conditions{}, nil)
+			node.submitOperations(newTransfer(number, 1, time.Now().Add(time.Minute).UnixMilli()))
+			return receiveValue(t, leadTimes)
+		}
+		require.Negative(t, sendTransfer(1), "the router does not know the delay yet")
+		require.Positive(t, sendTransfer(2))
 	})
 }

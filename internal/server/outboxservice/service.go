@@ -222,6 +222,7 @@ func (s *Service) HandleBlock(block *protocol.Block) {
 
 // HandleConditions reports what a step of consensus has learned for the router. It does not block.
 func (s *Service) HandleConditions(conditions submission.Conditions, notices []submission.QuotaNotice) {
+	conditions.SigningDelay = time.Duration(s.signing.delay.Load())
 	s.router.ObserveConditions(conditions)
 	for _, notice := range notices {
 		offerEvent(s, s.quotaNotices, notice)
