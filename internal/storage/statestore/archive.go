@@ -21,6 +21,8 @@ const (
 	correctedEndKey      = 'e' // The position after the last one with a corrected slot.
 	operationKeyPrefix   = 'k' // Member and ID -> unknownPosition. Disk format 1 also wrote positions.
 	merkleKeyPrefix      = 'm' // Index in the tlog layout -> hash.
+	countKeyPrefix       = 'n' // Ledger size at the bound of a gap -> the member's entry count.
+	stagedKeyPrefix      = 'r' // Position in a gap -> the member's staged entry.
 	slotKeyPrefix        = 's' // Slot -> the position of its first own entry.
 	correctionKeyPrefix  = 't' // Position -> the slot that replaces the one in the member history.
 
@@ -64,6 +66,42 @@ func (a *archive) commitBatch(batch *pebbledb.Batch) error {
 	return a.store.stopOnError(batch.Commit(pebble.Sync))
 }
 
+// writeBatch applies the batch that fill produces, unless fill fails.
+func (a *archive) writeBatch(options *pebble.WriteOptions, fill func(*pebbledb.Batch) error) error {
+	return a.useDatabase(func(database *pebbledb.DB) error {
+		batch := database.NewBatch()
+		defer batch.Close()
+		if err := fill(batch); err != nil {
+			return err
+		}
+		return a.store.stopOnError(batch.Commit(options))
+	})
+}
+
+// useIterator calls use with an iterator over the keys in [lowerBound, upperBound).
+func (a *archive) useIterator(lowerBound, upperBound []byte, use func(*pebbledb.Iterator) error) error {
+	return a.useDatabase(func(database *pebbledb.DB) error {
+		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
+		if err != nil {
+			return err
+		}
+		return errors.Join(use(iterator), iterator.Close())
+	})
+}
+
+// scanNumberKeys calls visit for each key with prefix and a number in [first, end), in ascending order.
+func (a *archive) scanNumberKeys(prefix byte, first, end uint64, visit func(key, value []byte) error) error {
+	if first >= end {
+		return nil
+	}
+	return a.useIterator(getNumberKey(prefix, first), getNumberKey(prefix, end), func(iterator *pebbledb.Iterator) (err error) {
+		for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+			err = visit(iterator.Key(), iterator.Value())
+		}
+		return err
+	})
+}
+
 func (a *archive) closeDatabase() error {
 	a.mutex.Lock()
 	a.isClosed = true
@@ -94,15 +132,11 @@ func readFirstValue[T any](a *archive, lowerBound, upperBound []byte, read func(
 	if upperBound == nil {
 		upperBound = append(lowerBound[:len(lowerBound):len(lowerBound)], 0)
 	}
-	err = a.useDatabase(func(database *pebbledb.DB) error {
-		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
-		if err != nil {
-			return err
-		}
+	err = a.useIterator(lowerBound, upperBound, func(iterator *pebbledb.Iterator) (err error) {
 		if isFound = iterator.First(); isFound {
 			value, err = codec.Decode(iterator.Value(), read)
 		}
-		return errors.Join(err, iterator.Close())
+		return err
 	})
 	return value, isFound, err
 }
@@ -118,15 +152,11 @@ func (a *archive) findFirstPosition(slot protocol.Slot) (uint64, bool, error) {
 }
 
 func (a *archive) addUnknownOutcomes(keys []protocol.OperationKey) error {
-	return a.useDatabase(func(database *pebbledb.DB) error {
-		batch := database.NewBatch()
-		defer batch.Close()
+	return a.writeBatch(pebble.Sync, func(batch *pebbledb.Batch) (err error) {
 		for _, key := range keys {
-			if err := batch.Set(getOperationKey(key), codec.AppendUint(nil, unknownPosition), nil); err != nil {
-				return err
-			}
+			err = errors.Join(err, batch.Set(getOperationKey(key), codec.AppendUint(nil, unknownPosition), nil))
 		}
-		return a.commitBatch(batch)
+		return err
 	})
 }
 

@@ -3,8 +3,6 @@ package statestore
 import (
 	"fmt"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
@@ -20,13 +18,7 @@ func (s *Store) ReadOwnProvenPage(position, ledgerSize uint64) (ProvenPage, erro
 	if err != nil {
 		return ProvenPage{}, err
 	}
-	var storedIndexes []int64
-	for _, node := range append(ListSubtrees(0, position), ListSubtrees(position+1, ledgerSize)...) {
-		storedIndexes = append(storedIndexes, tlog.StoredHashIndex(int(node.Level), int64(node.Index)))
-	}
-	hashes, err := s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {
-		return s.addArchivedHashes(held).ReadHashes(storedIndexes)
-	})
+	hashes, err := s.ReadProofHashes(ListProofNodes([]ledger.Entry{entry}, ledgerSize), ledgerSize)
 	return ProvenPage{Entries: []ledger.Entry{entry}, Hashes: hashes}, err
 }
 

@@ -80,8 +80,14 @@ func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) 
 // ReadFollowingHashes returns the hashes that make a page which ends a gap at end, and is proven in the
 // ledger of end entries, one that is proven in the ledger of ledgerSize. It returns a PrunedError if it lacks one.
 func (s *Store) ReadFollowingHashes(end, ledgerSize uint64) ([]protocol.Hash, error) {
+	return s.ReadProofHashes(ListSubtrees(end, ledgerSize), ledgerSize)
+}
+
+// ReadProofHashes returns the hashes of nodes of the ledger of ledgerSize entries, or a PrunedError. Those on the
+// audit paths of the member's entries outlive the history around them.
+func (s *Store) ReadProofHashes(nodes []ledger.MerkleNode, ledgerSize uint64) ([]protocol.Hash, error) {
 	var storedIndexes []int64
-	for _, node := range ListSubtrees(end, ledgerSize) {
+	for _, node := range nodes {
 		storedIndexes = append(storedIndexes, tlog.StoredHashIndex(int(node.Level), int64(node.Index)))
 	}
 	return s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {
@@ -210,10 +216,18 @@ func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate 
 		node.Hash = page.Hashes[len(before)+index]
 		writer.appendSubtree(subtree{MerkleNode: node})
 	}
-	if root := ledger.ComputeLogRoot(writer.listFrontierHashes()); root != checkpoint.LogRoot {
-		return fmt.Errorf("%w: it gives the log root %s at ledger size %d, expected %s", ErrInvalidPage, root, checkpoint.LedgerSize, checkpoint.LogRoot)
+	if err := writer.checkRoot(checkpoint); err != nil {
+		return err
 	}
 	return s.commitArchiveStep(writer, certificate)
+}
+
+// checkRoot returns ErrInvalidPage unless the log of w is that of checkpoint.
+func (w *archiveWriter) checkRoot(checkpoint protocol.Checkpoint) error {
+	if root := ledger.ComputeLogRoot(w.listFrontierHashes()); root != checkpoint.LogRoot {
+		return fmt.Errorf("%w: it gives the log root %s at ledger size %d, expected %s", ErrInvalidPage, root, checkpoint.LedgerSize, checkpoint.LogRoot)
+	}
+	return nil
 }
 
 // readBalanceBefore returns the balance of an own account before position, which ends a gap. If a later gap hides that

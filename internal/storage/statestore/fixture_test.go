@@ -28,7 +28,7 @@ const (
 )
 
 var (
-	testLimits       = limits{segmentSizeBytes: 16 << 10, memtableEntryCount: 16, minSavepointIntervalBytes: 24 << 10, historyMemtableElementCount: 64, historyLargeRunElementCount: 500}
+	testLimits       = limits{segmentSizeBytes: 16 << 10, memtableEntryCount: 16, adoptedPageSizeBytes: 2 << 10, minSavepointIntervalBytes: 24 << 10, historyMemtableElementCount: 64, historyLargeRunElementCount: 500}
 	testAccountNames = []string{"usd", "usd2", "usd.3"}
 )
 

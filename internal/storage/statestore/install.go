@@ -11,7 +11,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
-	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/idindex"
 )
 
@@ -78,8 +77,7 @@ func (s *Store) prepareInstallation(head *headState, snapshot Snapshot) (coverag
 	if err := s.heights.Write(summary.Height-newCount, heightEntries); err != nil {
 		return nil, err
 	}
-	createErr := s.archive.useDatabase(func(*pebbledb.DB) error { return nil })
-	return coverage, errors.Join(createErr, s.heights.Sync(), s.history.Sync(), s.keepCurrentRange(), s.buildIDIndex(coverage, snapshot))
+	return coverage, errors.Join(s.storeCountMarks(head.Summary, summary), s.heights.Sync(), s.history.Sync(), s.keepCurrentRange(), s.buildIDIndex(coverage, snapshot))
 }
 
 // appendGap returns a copy of gaps with added, which it joins with an adjacent one.

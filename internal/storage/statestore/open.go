@@ -61,6 +61,7 @@ type limits struct {
 	segmentSizeBytes          int
 	memtableEntryCount        int
 	minSavepointIntervalBytes int
+	adoptedPageSizeBytes      int
 	// Zero selects the default of these.
 	historyMemtableElementCount, historyLargeRunElementCount int
 }
@@ -69,6 +70,7 @@ var defaultLimits = limits{
 	segmentSizeBytes:          recordlog.DefaultSegmentSizeBytes,
 	memtableEntryCount:        1 << 18,
 	minSavepointIntervalBytes: 32 << 20,
+	adoptedPageSizeBytes:      8 << 20,
 }
 
 // Open opens the store, or creates it from the opening balances. It adds every stored epoch to the

@@ -31,6 +31,22 @@ func (s *Store) ReadProposedChange(proposal *governance.Proposal) (*governance.C
 	return action.Change, err
 }
 
+// ListMissingProposals returns the open proposals for which ReadProposedChange returns a PrunedError.
+func (s *Store) ListMissingProposals() []governance.Proposal {
+	return slices.DeleteFunc(slices.Clone(s.GetHead().Governance.Proposals), func(proposal governance.Proposal) bool {
+		_, err := s.readProposalPayload(&proposal)
+		return !IsPruned(err)
+	})
+}
+
+// AddProposalPayload durably stores payload if it is a governance action whose change has hash.
+func (s *Store) AddProposalPayload(hash protocol.Hash, payload []byte) (isAdded bool, _ error) {
+	if action, err := governance.DecodeAction(payload, protocol.LatestVersion); err == nil && action.Change != nil && action.Change.ComputeHash() == hash {
+		return true, s.writeProposalPayload(hash, payload)
+	}
+	return false, nil
+}
+
 func (s *Store) readProposalPayload(proposal *governance.Proposal) ([]byte, error) {
 	entries, entryErr := s.ReadEntries(proposal.Position, 1)
 	if entryErr == nil {

@@ -208,14 +208,19 @@ func (w *archiveWriter) listFrontierHashes() (hashes []protocol.Hash) {
 
 // commitArchiveStep makes the step of writer durable. Its log must have the root of certificate.
 func (s *Store) commitArchiveStep(writer *archiveWriter, certificate *protocol.Certificate) error {
-	if writer.hasOwnEntry {
-		for _, node := range writer.frontier {
-			writer.addNode(node)
-		}
-		writer.setValue(getNumberKey(certificateKeyPrefix, certificate.Checkpoint.LedgerSize), certificate.AppendTo(nil))
-	}
-	if writer.err != nil || writer.batch.Empty() {
-		return writer.err
+	if err := writer.addCertificate(certificate); err != nil || writer.batch.Empty() {
+		return err
 	}
 	return s.archive.commitBatch(writer.batch)
+}
+
+// addCertificate completes the proofs of the own entries, and returns the error of any write.
+func (w *archiveWriter) addCertificate(certificate *protocol.Certificate) error {
+	if w.hasOwnEntry {
+		for _, node := range w.frontier {
+			w.addNode(node)
+		}
+		w.setValue(getNumberKey(certificateKeyPrefix, certificate.Checkpoint.LedgerSize), certificate.AppendTo(nil))
+	}
+	return w.err
 }

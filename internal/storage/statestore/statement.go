@@ -50,6 +50,11 @@ func (s *Store) ReadMemberEntries(from uint64, limit int) ([]ledger.Entry, error
 	return s.history.ReadEntries(from, s.GetHead().Checkpoint.LedgerSize, limit)
 }
 
+// ReadMemberEntriesIn is ReadMemberEntries for the positions in [first, end), which are committed.
+func (s *Store) ReadMemberEntriesIn(first, end uint64, limit int) ([]ledger.Entry, error) {
+	return s.history.ReadEntries(first, end, limit)
+}
+
 // ReadStatement returns one page of a statement, ErrUnknownAccount, or a PrunedError if the range has a gap.
 func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
 	account, isFound, head, err := s.ReadAccount(s.config.Self, query.Account)

@@ -24,7 +24,7 @@ func (s *Store) VerifyContent(ctx context.Context, reference *Store) error {
 	if err := s.replayInto(ctx, reference); err != nil {
 		return err
 	}
-	if err := s.compareState(reference); err != nil {
+	if err := errors.Join(s.compareState(reference), s.discardUnprovenCounts()); err != nil {
 		return err
 	}
 	return s.verifyHistory(ctx)
