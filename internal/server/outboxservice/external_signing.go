@@ -48,18 +48,7 @@ type externalSigning struct {
 func (s *Service) openExternalSigning() {
 	signing, config := &s.signing, &s.config
 	signing.ctx, signing.cancel = context.WithCancel(context.Background())
-	if len(config.ExternalSigners) == 0 {
-		return
-	}
 	factory := promauto.With(config.Registerer)
-	durations := factory.NewHistogram(prometheus.HistogramOpts{Name: "lindqvist_external_signature_seconds", Help: "Duration of a request to the external signer."})
-	signing.signers, signing.queue = map[protocol.PublicKey]*monitoredSigner{}, make(chan unsignedMessage, maxQueuedUnsignedCount)
-	var signers []protocol.Signer
-	for _, signer := range config.ExternalSigners {
-		monitored := &monitoredSigner{ExternalSigner: signer, durations: durations, logger: config.Logger}
-		signing.signers[signer.GetPublicKey()], signers = monitored, append(signers, monitored)
-	}
-	config.PaymentSigner, config.CheckSigner = protocol.ExtendKeySet(config.PaymentSigner, signers...), s.CheckKey
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lindqvist_external_signer_unavailable", Help: "1 while the signer of the registered payment key is slow, absent or wrong.",
 	}, func() float64 {
@@ -68,6 +57,17 @@ func (s *Service) openExternalSigning() {
 		}
 		return 0
 	})
+	if len(config.ExternalSigners) == 0 {
+		return
+	}
+	durations := factory.NewHistogram(prometheus.HistogramOpts{Name: "lindqvist_external_signature_seconds", Help: "Duration of a request to the external signer."})
+	signing.signers, signing.queue = map[protocol.PublicKey]*monitoredSigner{}, make(chan unsignedMessage, maxQueuedUnsignedCount)
+	var signers []protocol.Signer
+	for _, signer := range config.ExternalSigners {
+		monitored := &monitoredSigner{ExternalSigner: signer, durations: durations, logger: config.Logger}
+		signing.signers[signer.GetPublicKey()], signers = monitored, append(signers, monitored)
+	}
+	config.PaymentSigner, config.CheckSigner = protocol.ExtendKeySet(config.PaymentSigner, signers...), s.CheckKey
 }
 
 // CheckKey fails while key belongs to an external signer that cannot sign in time.
