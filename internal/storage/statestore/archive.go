@@ -34,7 +34,7 @@ const (
 // The decision index is a second database of this type.
 type archive struct {
 	directoryName string
-	store         *Store
+	store         *finalState
 	mutex         sync.Mutex
 	database      *pebbledb.DB
 	isClosed      bool

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -37,64 +36,6 @@ func ListSubtrees(first, end uint64) (nodes []ledger.MerkleNode) {
 	return nodes
 }
 
-// selectHeldRange returns the held range that has the entry before end and reaches ledgerSize, with its head.
-func (s *Store) selectHeldRange(coverage *Coverage, first, end, ledgerSize uint64) (*Coverage, Head, error) {
-	selected, head := coverage.selectRange(end-1, s.GetHead())
-	if headSize := head.Checkpoint.LedgerSize; first >= end || end > ledgerSize || ledgerSize > headSize {
-		return nil, head, fmt.Errorf("%w: expected first position %d < end position %d <= ledger size %d <= held size %d", ErrOutOfRange, first, end, ledgerSize, headSize)
-	}
-	if end <= selected.FirstPosition {
-		return nil, head, coverage.newError()
-	}
-	return selected, head, nil
-}
-
-// ReadProvenPage returns the last entries of [first, end) that have about maxSizeBytes, proven in the ledger
-// of ledgerSize entries. It returns ErrOutOfRange or a PrunedError if the store lacks them.
-func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) (ProvenPage, error) {
-	return readCovered(s, func(coverage *Coverage) (page ProvenPage, err error) {
-		if coverage, _, err = s.selectHeldRange(coverage, first, end, ledgerSize); err != nil {
-			return page, err
-		}
-		first := max(first, coverage.FirstPosition)
-		entries, err := s.ReadEntries(first, int(end-first))
-		if err != nil {
-			return page, err
-		}
-		var encoded []byte
-		for index, sizeBytes := len(entries)-1, 0; index >= 0 && sizeBytes < maxSizeBytes; index-- {
-			encoded = ledger.AppendEntry(encoded[:0], entries[index])
-			page.Entries, sizeBytes = entries[index:], sizeBytes+len(encoded)
-		}
-		for _, node := range append(ListSubtrees(0, page.Entries[0].Position), ListSubtrees(end, ledgerSize)...) {
-			hash, err := s.readMerkleHash(coverage, int(node.Level), node.Index)
-			if err != nil {
-				return page, err
-			}
-			page.Hashes = append(page.Hashes, protocol.Hash(hash))
-		}
-		return page, nil
-	})
-}
-
-// ReadFollowingHashes returns the hashes that make a page which ends a gap at end, and is proven in the
-// ledger of end entries, one that is proven in the ledger of ledgerSize. It returns a PrunedError if it lacks one.
-func (s *Store) ReadFollowingHashes(end, ledgerSize uint64) ([]protocol.Hash, error) {
-	return s.ReadProofHashes(ListSubtrees(end, ledgerSize), ledgerSize)
-}
-
-// ReadProofHashes returns the hashes of nodes of the ledger of ledgerSize entries, or a PrunedError. Those on the
-// audit paths of the member's entries outlive the history around them.
-func (s *Store) ReadProofHashes(nodes []ledger.MerkleNode, ledgerSize uint64) ([]protocol.Hash, error) {
-	var storedIndexes []int64
-	for _, node := range nodes {
-		storedIndexes = append(storedIndexes, tlog.StoredHashIndex(int(node.Level), int64(node.Index)))
-	}
-	return s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {
-		return s.addArchivedHashes(held).ReadHashes(storedIndexes)
-	})
-}
-
 // HashSlots returns a digest of the slots of consecutive entries. The Merkle log does not cover slots.
 func HashSlots(entries []ledger.Entry) protocol.Hash {
 	var encoded []byte
@@ -106,38 +47,15 @@ func HashSlots(entries []ledger.Entry) protocol.Hash {
 	return sha256.Sum256(encoded)
 }
 
-// ReadSlotHash returns HashSlots of the entries in [first, end) without reading them, ErrOutOfRange or a PrunedError.
-func (s *Store) ReadSlotHash(first, end uint64) (protocol.Hash, error) {
-	return readCovered(s, func(coverage *Coverage) (protocol.Hash, error) {
-		coverage, head, err := s.selectHeldRange(coverage, first, end, end)
-		if err != nil {
-			return protocol.Hash{}, err
-		} else if first < coverage.FirstPosition {
-			return protocol.Hash{}, coverage.newError()
-		}
-		var encoded []byte
-		for height, position := coverage.BaseHeight, first; err == nil && position < end; {
-			var block heightEntry
-			height, err = s.searchHeights(height+1, head.Height, func(entry heightEntry) bool { return entry.ledgerSize > position })
-			if err == nil {
-				block, err = s.readHeightEntry(height)
-			}
-			position = min(block.ledgerSize, end)
-			encoded = appendUints(encoded, uint64(block.Slot), position)
-		}
-		return sha256.Sum256(encoded), err
-	})
-}
-
 // FillGap verifies page, which must end where a gap does, and durably adds the member's entries in it
 // with their balances and proofs. certificate is that of a head of this store, and page is proven in its
 // ledger. The caller vouches for the entries' slots. One goroutine may call it.
-func (s *Store) FillGap(page ProvenPage, certificate *protocol.Certificate) error {
+func (s *repairer) FillGap(page ProvenPage, certificate *protocol.Certificate) error {
 	return s.fillGap(page, certificate, func(Gap) (protocol.Slot, bool) { return page.Entries[0].Slot, false })
 }
 
 // fillGap takes from boundSlots an upper bound of the page's first slot, and whether its slots are disputed.
-func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boundSlots func(Gap) (protocol.Slot, bool)) error {
+func (s *repairer) fillGap(page ProvenPage, certificate *protocol.Certificate, boundSlots func(Gap) (protocol.Slot, bool)) error {
 	gap, err := findEndedGap(page.Entries, s.GetCoverage().Gaps)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidPage, err)
@@ -173,7 +91,7 @@ func (s *Store) fillGap(page ProvenPage, certificate *protocol.Certificate, boun
 
 // addGapEntries shortens a gap by covered. entries include all of the member's in it, and their proofs are archived.
 // readBalance returns the balance of an account after covered.
-func (s *Store) addGapEntries(covered memberhistory.Range, entries []ledger.Entry, readBalance func(account []byte) (memberhistory.RunningBalance, error)) error {
+func (s *repairer) addGapEntries(covered memberhistory.Range, entries []ledger.Entry, readBalance func(account []byte) (memberhistory.RunningBalance, error)) error {
 	if err := s.indexDecisions(slices.Values(entries), pebble.Sync); err != nil {
 		return err
 	}
@@ -202,7 +120,7 @@ func findEndedGap(entries []ledger.Entry, gaps []Gap) (Gap, error) {
 }
 
 // archivePage rebuilds the root of certificate from page, and archives the audit paths of the own entries.
-func (s *Store) archivePage(database *pebbledb.DB, page ProvenPage, certificate *protocol.Certificate, omitsSlots bool) error {
+func (s *repairer) archivePage(database *pebbledb.DB, page ProvenPage, certificate *protocol.Certificate, omitsSlots bool) error {
 	first, checkpoint := page.Entries[0].Position, certificate.Checkpoint
 	before, after := ListSubtrees(0, first), ListSubtrees(first+uint64(len(page.Entries)), checkpoint.LedgerSize)
 	if len(page.Hashes) != len(before)+len(after) {
@@ -232,31 +150,17 @@ func (w *archiveWriter) checkRoot(checkpoint protocol.Checkpoint) error {
 
 // readBalanceBefore returns the balance of an own account before position, which ends a gap. If a later gap hides that
 // balance, the result is relative. In a read-only epoch it is ErrUnknownBalance, because release 0.3.0 must read the history.
-func (s *Store) readBalanceBefore(name []byte, position uint64) (memberhistory.RunningBalance, error) {
-	balance, err := balanceReader{s, name, s.GetCoverage().Gaps}.deriveFromLaterHistory(position)
+func (s *repairer) readBalanceBefore(name []byte, position uint64) (memberhistory.RunningBalance, error) {
+	balance, err := balanceReader{s.memberReader, name, s.GetCoverage().Gaps}.deriveFromLaterHistory(position)
 	if errors.Is(err, ErrUnknownBalance) && !s.GetHead().Configuration.IsReadOnly() {
 		return memberhistory.RunningBalance{BasePosition: position}, nil
 	}
 	return balance, err
 }
 
-// findAdmission returns the last checkpoint before the member's admission, or zero for a member since genesis.
-func (s *Store) findAdmission() (checkpoint protocol.Checkpoint) {
-	head, memberCount := s.head.Load(), len(s.config.Network.Configuration.Members)
-	for _, transition := range head.transitions {
-		if memberCount <= int(s.config.Self) {
-			checkpoint, memberCount = transition.Certificate.Checkpoint, len(transition.Configuration.Members)
-		}
-	}
-	if memberCount <= int(s.config.Self) {
-		return head.Checkpoint
-	}
-	return checkpoint
-}
-
 // shortenGaps removes from the gaps what precedes the member's admission and what the member history has
 // gained. The stored gaps may thus be outdated, and the backfill needs no other record of its progress.
-func (s *Store) shortenGaps() error {
+func (s *repairer) shortenGaps() error {
 	admission := s.findAdmission()
 	var gaps []Gap
 	for _, gap := range s.GetCoverage().Gaps {

@@ -13,7 +13,7 @@ var ErrUnknownBalance = errors.New("a gap hides the balance of an account")
 
 // balanceReader derives the past balances of one own account.
 type balanceReader struct {
-	store   *Store
+	store   *memberReader
 	account []byte
 	// gaps must be read before the member history, to which the backfill adds entries before it shortens a gap.
 	gaps []Gap
@@ -147,7 +147,7 @@ func (r balanceReader) findFirstWithSameBase(line *StatementLine) (*StatementLin
 }
 
 // readOwnOpeningBalances returns the member's rows of the opening balances, by account name.
-func (s *Store) readOwnOpeningBalances() (map[string]uint64, error) {
+func (s *memberReader) readOwnOpeningBalances() (map[string]uint64, error) {
 	file, err := s.config.OpenBalances()
 	if err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func estimateDecodedSize(block *protocol.Block) int {
 }
 
 // ReadFinalBlock implements ledger.FinalState. Pruning keeps the blocks that follow the oldest snapshot.
-func (s *Store) ReadFinalBlock(hash protocol.Hash) (*protocol.Block, error) {
+func (s *ledgerReader) ReadFinalBlock(hash protocol.Hash) (*protocol.Block, error) {
 	return s.blocks.readBlock(hash)
 }
 

@@ -12,22 +12,22 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
-func (s *Store) isSnapshotPoint(parent, current heightEntry) bool {
+func (s *committer) isSnapshotPoint(parent, current heightEntry) bool {
 	return ledger.IsSnapshotPoint(s.config.Network.Timing, parent.Slot, current.Slot, parent.ledgerSize, current.ledgerSize)
 }
 
 // Capture is the state at a snapshot point, while commits continue. It must be released.
 type Capture struct {
 	*ledger.Summary
-	store *Store
+	store *committer
 }
 
 // GetCaptures returns the captures of a store with Config.CapturesSnapshots. A snapshot point that is
 // committed while a capture is unreleased has none.
-func (s *Store) GetCaptures() <-chan *Capture { return s.captures }
+func (s *committer) GetCaptures() <-chan *Capture { return s.captures }
 
 // markSnapshotPoints tells applyCommit after which changes of record to capture the state.
-func (s *Store) markSnapshotPoints(record *commitRecord, diffs []*ledger.Diff) {
+func (s *committer) markSnapshotPoints(record *commitRecord, diffs []*ledger.Diff) {
 	head := s.GetHead().Checkpoint
 	parent := heightEntry{Reference: protocol.Reference{Slot: head.Slot}, ledgerSize: head.LedgerSize}
 	for index := range record.changes {
@@ -40,7 +40,7 @@ func (s *Store) markSnapshotPoints(record *commitRecord, diffs []*ledger.Diff) {
 }
 
 // startCapture captures the account table, which is at summary, unless another capture is unreleased.
-func (s *Store) startCapture(summary *ledger.Summary) {
+func (s *committer) startCapture(summary *ledger.Summary) {
 	if summary != nil && s.isCapturing.CompareAndSwap(false, true) {
 		s.accounts.StartCapture()
 		s.captures <- &Capture{summary, s}

@@ -26,7 +26,7 @@ const maxRetainedBufferBytes = 4 << 20
 // Only the last diff may end an epoch, which Commit then adds to the Network.
 //
 // Invalid arguments change nothing. After a disk error, here or in the background, every Commit fails.
-func (s *Store) Commit(diffs []*ledger.Diff, certificate *protocol.Certificate) error {
+func (s *committer) Commit(diffs []*ledger.Diff, certificate *protocol.Certificate) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	if err := context.Cause(s.ctx); err != nil {
@@ -53,7 +53,7 @@ func (s *Store) Commit(diffs []*ledger.Diff, certificate *protocol.Certificate) 
 }
 
 // buildCommitRecord validates a commit and returns its record, without the chain records' locations.
-func (s *Store) buildCommitRecord(diffs []*ledger.Diff, certificate *protocol.Certificate) (*commitRecord, error) {
+func (s *committer) buildCommitRecord(diffs []*ledger.Diff, certificate *protocol.Certificate) (*commitRecord, error) {
 	if len(diffs) == 0 || certificate == nil {
 		return nil, errors.New("expected at least one diff and a certificate")
 	}
@@ -83,7 +83,7 @@ func (s *Store) buildCommitRecord(diffs []*ledger.Diff, certificate *protocol.Ce
 }
 
 // buildStateChange returns the change of diff, which follows earlierChanges in its commit.
-func (s *Store) buildStateChange(diff *ledger.Diff, earlierChanges []stateChange) (change stateChange, err error) {
+func (s *committer) buildStateChange(diff *ledger.Diff, earlierChanges []stateChange) (change stateChange, err error) {
 	change.Reference = protocol.Reference{Slot: diff.Checkpoint.Slot, Block: diff.Checkpoint.Block}
 	change.ledgerSize, change.accounts = diff.Checkpoint.LedgerSize, diff.Accounts
 	change.keys = make([]protocol.OperationKey, 0, len(diff.Outcomes))
@@ -112,7 +112,7 @@ func (s *Store) buildStateChange(diff *ledger.Diff, earlierChanges []stateChange
 // findOwnAccounts returns the values of the member's named accounts after earlierChanges. A diff may
 // omit an account that only paid itself, but the member history needs its balance. Placed first in
 // the change, these values yield to the diff's own.
-func (s *Store) findOwnAccounts(names map[string]bool, earlierChanges []stateChange) []ledger.AccountChange {
+func (s *committer) findOwnAccounts(names map[string]bool, earlierChanges []stateChange) []ledger.AccountChange {
 	latest := map[string]ledger.AccountChange{}
 	for name := range names {
 		if account, isFound := s.accounts.Get(s.config.Self, []byte(name)); isFound {
@@ -130,7 +130,7 @@ func (s *Store) findOwnAccounts(names map[string]bool, earlierChanges []stateCha
 }
 
 // writeCommit makes a commit durable and returns the location of its commit record.
-func (s *Store) writeCommit(record *commitRecord, diffs []*ledger.Diff, certificate *protocol.Certificate) (location recordlog.Location, err error) {
+func (s *committer) writeCommit(record *commitRecord, diffs []*ledger.Diff, certificate *protocol.Certificate) (location recordlog.Location, err error) {
 	buffer := s.recordBuffer
 	for index, diff := range diffs {
 		if err := s.recoverProposals(diff); err != nil {
@@ -158,7 +158,7 @@ func (s *Store) writeCommit(record *commitRecord, diffs []*ledger.Diff, certific
 type entrySource func(changeIndex int) (iter.Seq[ledger.Entry], error)
 
 // applyCommit updates the derived state with a durable commit and publishes head.
-func (s *Store) applyCommit(record *commitRecord, location recordlog.Location, head Head, applyAccounts func([]ledger.AccountChange), getEntries entrySource) error {
+func (s *committer) applyCommit(record *commitRecord, location recordlog.Location, head Head, applyAccounts func([]ledger.AccountChange), getEntries entrySource) error {
 	previous := s.head.Load()
 	if err := s.updateHistoryFiles(record, previous.Height, getEntries); err != nil {
 		return err
@@ -189,14 +189,14 @@ func (s *Store) applyCommit(record *commitRecord, location recordlog.Location, h
 	return nil
 }
 
-func (s *Store) publishHead(head *headState) {
+func (s *committer) publishHead(head *headState) {
 	s.head.Store(head)
 	s.ids.SetWindowStart(head.GetWindowStart(s.config.Network.Timing))
 }
 
 // updateHistoryFiles extends the height file, the Merkle file and the member history. Readers do
 // not look beyond the head, and writing a commit again has no effect.
-func (s *Store) updateHistoryFiles(record *commitRecord, parentHeight uint64, getEntries entrySource) error {
+func (s *committer) updateHistoryFiles(record *commitRecord, parentHeight uint64, getEntries entrySource) error {
 	var heightEntries, merkleHashes []byte
 	mayHaveDecisions := ledger.ClosesReservation(record.recordChanges)
 	for index := range record.changes {

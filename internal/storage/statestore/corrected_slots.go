@@ -10,27 +10,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 )
 
-func (s *Store) loadCorrectedEnd() error {
-	end, _, err := readFirstValue(&s.archive, []byte{correctedEndKey}, nil, readPosition)
-	s.correctedEnd.Store(end)
-	return err
-}
-
-// readCorrectedSlot returns the slot that replaceSlots has stored for position, or else slot.
-func (s *Store) readCorrectedSlot(position uint64, slot protocol.Slot) (protocol.Slot, error) {
-	if position >= s.correctedEnd.Load() {
-		return slot, nil
-	}
-	corrected, isFound, err := readFirstValue(&s.archive, getNumberKey(correctionKeyPrefix, position), nil, func(reader *codec.Reader) uint64 { return reader.ReadUint("slot") })
-	if !isFound {
-		return slot, err
-	}
-	return protocol.Slot(corrected), err
-}
-
 // replaceSlots atomically and durably gives slots to stored, which are consecutive entries of the member's history. It
 // also indexes the slots that are unchanged, because a false slot of an earlier page may have overwritten their keys.
-func (s *Store) replaceSlots(stored []ledger.Entry, slots []protocol.Slot) error {
+func (s *repairer) replaceSlots(stored []ledger.Entry, slots []protocol.Slot) error {
 	if len(stored) == 0 {
 		return nil
 	}

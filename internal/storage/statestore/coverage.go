@@ -107,7 +107,7 @@ func readCoverage(reader *codec.Reader) *Coverage {
 }
 
 // loadPrunedCoverage adopts the coverage file, which Prune writes, if it is ahead of the savepoint's coverage.
-func (s *Store) loadPrunedCoverage() error {
+func (s *finalState) loadPrunedCoverage() error {
 	coverage, err := durablefile.DecodeFile(s.config.FS, s.getPath(coverageFileName), readCoverage)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -121,10 +121,10 @@ func (s *Store) loadPrunedCoverage() error {
 }
 
 // GetCoverage returns the history that the store holds. The caller must not modify it.
-func (s *Store) GetCoverage() *Coverage { return s.coverage.Load() }
+func (s *finalState) GetCoverage() *Coverage { return s.coverage.Load() }
 
 // updateCoverage publishes a copy of the coverage that change has modified.
-func (s *Store) updateCoverage(change func(next *Coverage)) {
+func (s *finalState) updateCoverage(change func(next *Coverage)) {
 	s.coverageMutex.Lock()
 	defer s.coverageMutex.Unlock()
 	next := *s.GetCoverage()
@@ -133,7 +133,7 @@ func (s *Store) updateCoverage(change func(next *Coverage)) {
 }
 
 // readCovered repeats a read that failed while the coverage changed, since Prune may have deleted its files.
-func readCovered[T any](s *Store, read func(*Coverage) (T, error)) (T, error) {
+func readCovered[T any](s *finalState, read func(*Coverage) (T, error)) (T, error) {
 	for {
 		coverage := s.GetCoverage()
 		if result, err := read(coverage); err == nil || coverage == s.GetCoverage() {
@@ -144,7 +144,7 @@ func readCovered[T any](s *Store, read func(*Coverage) (T, error)) (T, error) {
 
 // FindCoveredEnd returns the position up to which the store holds every entry of member, starting at
 // from, or a PrunedError if it may lack the entry at from.
-func (s *Store) FindCoveredEnd(member protocol.MemberIndex, from uint64) (uint64, error) {
+func (s *finalState) FindCoveredEnd(member protocol.MemberIndex, from uint64) (uint64, error) {
 	coverage := s.GetCoverage()
 	if member != s.config.Self && from < coverage.FirstPosition {
 		if selected, head := coverage.selectRange(from, Head{}); selected != coverage {
@@ -163,7 +163,7 @@ func (s *Store) FindCoveredEnd(member protocol.MemberIndex, from uint64) (uint64
 }
 
 // CheckIDCoverage returns a PrunedError if FindEntry can miss an entry of member.
-func (s *Store) CheckIDCoverage(member protocol.MemberIndex) error {
+func (s *finalState) CheckIDCoverage(member protocol.MemberIndex) error {
 	if uncovered := s.GetCoverage().findUncoveredIDs(member == s.config.Self); uncovered != nil {
 		return uncovered
 	}

@@ -34,7 +34,7 @@ type ReservationState struct {
 
 // FindDecision returns the state of the committed entry at position, which reserved transfer. It returns a
 // PrunedError if the store does not hold the decision.
-func (s *Store) FindDecision(transfer *protocol.Operation, position uint64) (ReservationState, error) {
+func (s *ledgerReader) FindDecision(transfer *protocol.Operation, position uint64) (ReservationState, error) {
 	head := s.waitForAppliedHead()
 	if reservation, isOpen := head.Records.FindReservation(transfer.GetKey()); isOpen && reservation.Position == position {
 		return ReservationState{DeadlineSlot: head.Records.GetDeadlineSlot(reservation)}, nil
@@ -60,7 +60,7 @@ func (s *Store) FindDecision(transfer *protocol.Operation, position uint64) (Res
 }
 
 // getDecisionKey takes the reserved transfer or its decision, which have the same parties.
-func (s *Store) getDecisionKey(operation *protocol.Operation, reservedPosition uint64) []byte {
+func (s *ledgerReader) getDecisionKey(operation *protocol.Operation, reservedPosition uint64) []byte {
 	if memberhistory.IsParty(s.config.Self, operation) {
 		return getNumberKey(ownDecisionKeyPrefix, reservedPosition)
 	}
@@ -68,7 +68,7 @@ func (s *Store) getDecisionKey(operation *protocol.Operation, reservedPosition u
 }
 
 // indexDecisions adds the decisions among entries to the index.
-func (s *Store) indexDecisions(entries iter.Seq[ledger.Entry], options *pebble.WriteOptions) error {
+func (s *ledgerReader) indexDecisions(entries iter.Seq[ledger.Entry], options *pebble.WriteOptions) error {
 	var decisions []ledger.Entry
 	for entry := range entries {
 		if entry.Operation.Kind.IsDecision() && entry.Outcome == protocol.OutcomeApplied {
@@ -87,7 +87,7 @@ func (s *Store) indexDecisions(entries iter.Seq[ledger.Entry], options *pebble.W
 	})
 }
 
-func (s *Store) writeDecisionIndex(options *pebble.WriteOptions, fillBatch func(*pebbledb.Batch) error) error {
+func (s *ledgerReader) writeDecisionIndex(options *pebble.WriteOptions, fillBatch func(*pebbledb.Batch) error) error {
 	return s.decisions.useDatabase(func(database *pebbledb.DB) error {
 		batch := database.NewBatch()
 		defer batch.Close()
@@ -99,7 +99,7 @@ func (s *Store) writeDecisionIndex(options *pebble.WriteOptions, fillBatch func(
 }
 
 // syncDecisionIndex makes the index durable up to summary, and deletes the pruned decisions of other members.
-func (s *Store) syncDecisionIndex(summary *ledger.Summary) error {
+func (s *ledgerReader) syncDecisionIndex(summary *ledger.Summary) error {
 	if !summary.Records.HasEverReserved() {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (s *Store) syncDecisionIndex(summary *ledger.Summary) error {
 }
 
 // readDecisionIndexSize returns the ledger size up to which the index has every decision.
-func (s *Store) readDecisionIndexSize(savepoint *ledger.Summary) (uint64, error) {
+func (s *ledgerReader) readDecisionIndexSize(savepoint *ledger.Summary) (uint64, error) {
 	if !savepoint.Records.HasEverReserved() {
 		return savepoint.Checkpoint.LedgerSize, nil
 	}

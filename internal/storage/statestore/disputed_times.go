@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -21,29 +20,16 @@ const disputedTimesFileName = "disputed-times"
 // ErrInvalidConfirmation reports a confirmation that lacks an entry of the member, or has a slot outside the disputed range.
 var ErrInvalidConfirmation = errors.New("invalid confirmation of slots")
 
-// GetDisputedRanges returns the ranges in which the time of an entry of the member may be wrong. The caller must not modify them.
-func (s *Store) GetDisputedRanges() []Gap { return *s.disputedRanges.Load() }
-
-func (s *Store) loadDisputedRanges() error {
-	ranges, err := durablefile.DecodeFile(s.config.FS, s.getPath(disputedTimesFileName), func(reader *codec.Reader) []Gap {
-		return codec.ReadList(reader, "range count", math.MaxInt, readGap)
-	})
-	if s.disputedRanges.Store(&ranges); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return errors.Join(err, s.loadCorrectedEnd())
-}
-
 // FillGapWithDisputedSlots is FillGap for a page whose slots are unconfirmed. Its true first slot is at most maxFirstSlot.
 // The log root proves all else.
-func (s *Store) FillGapWithDisputedSlots(page ProvenPage, certificate *protocol.Certificate, maxFirstSlot protocol.Slot) error {
+func (s *repairer) FillGapWithDisputedSlots(page ProvenPage, certificate *protocol.Certificate, maxFirstSlot protocol.Slot) error {
 	return s.fillGap(page, certificate, func(gap Gap) (protocol.Slot, bool) { return min(maxFirstSlot, gap.EndSlot-1), true })
 }
 
 // ConfirmSlots durably ends disputed, one of GetDisputedRanges, at firstPosition, and returns the rest, which is empty if it has
 // no entry of the member. confirmed is in ledger order and has true slots. They replace the stored ones of the member's entries
 // from firstPosition on. It can return ErrInvalidConfirmation. Only the goroutine of FillGap may call it.
-func (s *Store) ConfirmSlots(disputed Gap, firstPosition uint64, confirmed []ledger.Entry) (Gap, error) {
+func (s *repairer) ConfirmSlots(disputed Gap, firstPosition uint64, confirmed []ledger.Entry) (Gap, error) {
 	stored, err := s.history.ReadEntries(firstPosition, disputed.EndPosition, math.MaxInt)
 	if err != nil {
 		return disputed, err
@@ -71,25 +57,9 @@ func (s *Store) ConfirmSlots(disputed Gap, firstPosition uint64, confirmed []led
 	return disputed, s.writeDisputedRanges(append(ranges, disputed))
 }
 
-// CheckSlot returns the slot of the entry at position, which was read with slot and may have been corrected since.
-// The error is a PrunedError if that slot is disputed.
-func (s *Store) CheckSlot(position uint64, slot protocol.Slot) (protocol.Slot, error) {
-	for _, disputed := range s.GetDisputedRanges() {
-		if disputed.FirstPosition <= position && position < disputed.EndPosition {
-			return slot, disputed.newError()
-		}
-	}
-	return s.readCorrectedSlot(position, slot)
-}
-
-func (s *Store) isDisputed(entry ledger.Entry) bool {
-	_, err := s.CheckSlot(entry.Position, entry.Slot)
-	return err != nil
-}
-
 // addDisputedRange durably marks gap up to the member's last entry of protocol version 1 among entries, if gap has one.
 // The mark has all slots of gap, since the true slot of that entry can be any of them.
-func (s *Store) addDisputedRange(gap Gap, entries []ledger.Entry) error {
+func (s *repairer) addDisputedRange(gap Gap, entries []ledger.Entry) error {
 	end := min(gap.EndPosition, s.GetLogFormat().UntimedEntryCount)
 	gap.EndPosition = 0
 	for _, entry := range entries {
@@ -105,20 +75,10 @@ func (s *Store) addDisputedRange(gap Gap, entries []ledger.Entry) error {
 	return s.writeDisputedRanges(append(slices.Clone(s.GetDisputedRanges()), gap))
 }
 
-func (s *Store) writeDisputedRanges(ranges []Gap) error {
+func (s *repairer) writeDisputedRanges(ranges []Gap) error {
 	if err := durablefile.ReplaceFrame(s.config.FS, s.getPath(disputedTimesFileName), codec.AppendList(nil, ranges, Gap.appendTo)); err != nil {
 		return err
 	}
 	s.disputedRanges.Store(&ranges)
-	return nil
-}
-
-// findDisputedRange returns a disputed range that overlaps the period of query, or nil.
-func (s *Store) findDisputedRange(query StatementQuery) *Gap {
-	for _, disputed := range s.GetDisputedRanges() {
-		if query.FromSlot < disputed.EndSlot && (query.ToSlot == 0 || query.ToSlot > disputed.FirstSlot) {
-			return &disputed
-		}
-	}
 	return nil
 }

@@ -46,12 +46,12 @@ func (c *Coverage) usesIDIndex(name string) bool {
 	return name == c.getIDIndexName() || slices.ContainsFunc(c.earlierRanges, func(earlier earlierRange) bool { return earlier.usesIDIndex(name) })
 }
 
-func (s *Store) writeEarlierRanges(ranges []earlierRange) error {
+func (s *pruner) writeEarlierRanges(ranges []earlierRange) error {
 	return durablefile.ReplaceFrame(s.config.FS, s.getPath(earlierRangesFileName), codec.AppendList(nil, ranges, earlierRange.appendTo))
 }
 
 // keepCurrentRange records the held history as an earlier range, which takes effect with the next installed snapshot.
-func (s *Store) keepCurrentRange() error {
+func (s *pruner) keepCurrentRange() error {
 	coverage, head := s.GetCoverage(), s.GetHead()
 	ranges := slices.Clone(coverage.earlierRanges)
 	if head.Checkpoint.LedgerSize > coverage.FirstPosition {
@@ -60,7 +60,7 @@ func (s *Store) keepCurrentRange() error {
 	return errors.Join(s.ids.Flush(), s.merkleNodes.Sync(), s.writeEarlierRanges(ranges))
 }
 
-func (s *Store) openEarlierRanges() error {
+func (s *pruner) openEarlierRanges() error {
 	ranges, err := durablefile.DecodeFile(s.config.FS, s.getPath(earlierRangesFileName), readEarlierRanges)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -79,23 +79,6 @@ func (s *Store) openEarlierRanges() error {
 	return nil
 }
 
-// findEarlierEntry returns the latest entry with key in the ID indexes of the earlier ranges, or nil.
-func (s *Store) findEarlierEntry(key protocol.OperationKey) (*ledger.Entry, error) {
-	return readCovered(s, func(coverage *Coverage) (*ledger.Entry, error) {
-		for _, earlier := range slices.Backward(coverage.earlierRanges) {
-			consumption, isFound, err := earlier.ids.FindInHistory(key)
-			if err != nil {
-				return nil, err
-			}
-			if isFound {
-				entry, err := s.readEntry(s.GetHead(), consumption.Position)
-				return &entry, err
-			}
-		}
-		return nil, nil
-	})
-}
-
 // GetOldestBaseSlot returns the slot after which the oldest held range starts, even if that precedes a snapshot.
 func (c *Coverage) GetOldestBaseSlot() protocol.Slot {
 	if len(c.earlierRanges) > 0 {
@@ -105,7 +88,7 @@ func (c *Coverage) GetOldestBaseSlot() protocol.Slot {
 }
 
 // pruneEarlierRange is Prune for the oldest range from before a snapshot. Its own entries are archived already.
-func (s *Store) pruneEarlierRange(lastSlot protocol.Slot, yield func() error) (hasPruned bool, _ error) {
+func (s *pruner) pruneEarlierRange(lastSlot protocol.Slot, yield func() error) (hasPruned bool, _ error) {
 	ranges := slices.Clone(s.GetCoverage().earlierRanges)
 	oldest := ranges[0]
 	next, err := s.advanceBase(oldest, lastSlot)
@@ -130,7 +113,7 @@ func (s *Store) pruneEarlierRange(lastSlot protocol.Slot, yield func() error) (h
 }
 
 // advanceBase returns the coverage of earlier with its base at its last chain block up to lastSlot.
-func (s *Store) advanceBase(earlier earlierRange, lastSlot protocol.Slot) (*Coverage, error) {
+func (s *pruner) advanceBase(earlier earlierRange, lastSlot protocol.Slot) (*Coverage, error) {
 	endHeight, err := s.searchHeights(earlier.BaseHeight+1, earlier.head.Height, func(entry heightEntry) bool { return entry.Slot > lastSlot })
 	if err != nil || endHeight == earlier.BaseHeight+1 {
 		return earlier.Coverage, err

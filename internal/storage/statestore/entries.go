@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -12,7 +13,7 @@ import (
 
 // FindEntry returns the latest entry with key in all the history that the store holds. A PrunedError
 // means that the key has, or may have, an entry that is not held. Only ResolveID gives the state of an ID.
-func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
+func (s *ledgerReader) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
 	consumption, isFound, err := s.ids.FindInHistory(key)
 	coverage := s.GetCoverage()
 	isFound = isFound && consumption.Position >= coverage.unverifiedIDs.endPosition
@@ -31,7 +32,7 @@ func (s *Store) FindEntry(key protocol.OperationKey) (ledger.Entry, bool, error)
 }
 
 // findUnindexedEntry is FindEntry for the positions that precede the ID index.
-func (s *Store) findUnindexedEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
+func (s *ledgerReader) findUnindexedEntry(key protocol.OperationKey) (ledger.Entry, bool, error) {
 	// The check precedes the search, because the backfill adds entries before it shortens a gap.
 	isCovered := s.CheckIDCoverage(key.Member) == nil
 	entry, isFound, err := s.history.FindEntry(key, s.GetHead().Checkpoint.LedgerSize)
@@ -52,12 +53,12 @@ func (s *Store) findUnindexedEntry(key protocol.OperationKey) (ledger.Entry, boo
 }
 
 // ReadOwnEntry returns the entry at position, of which the member is a party, or a PrunedError.
-func (s *Store) ReadOwnEntry(position uint64) (ledger.Entry, error) {
+func (s *ledgerReader) ReadOwnEntry(position uint64) (ledger.Entry, error) {
 	return s.readOwnEntry(s.GetHead(), position)
 }
 
 // readOwnEntry prefers the member history, which spares a retry or an acceptance the decoding of a whole block.
-func (s *Store) readOwnEntry(head Head, position uint64) (ledger.Entry, error) {
+func (s *ledgerReader) readOwnEntry(head Head, position uint64) (ledger.Entry, error) {
 	entry, isFound, err := s.history.FindByPosition(position)
 	if err != nil || isFound {
 		return entry, err
@@ -66,7 +67,7 @@ func (s *Store) readOwnEntry(head Head, position uint64) (ledger.Entry, error) {
 }
 
 // readEntry returns the entry at position, which is in the member history if the ledger is pruned there.
-func (s *Store) readEntry(head Head, position uint64) (ledger.Entry, error) {
+func (s *ledgerReader) readEntry(head Head, position uint64) (ledger.Entry, error) {
 	entries, err := s.readEntries(head, position, 1)
 	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
 		if entries, err = s.history.ReadEntries(position, position+1, 1); err == nil && len(entries) == 0 {
@@ -81,15 +82,15 @@ func (s *Store) readEntry(head Head, position uint64) (ledger.Entry, error) {
 
 // ReadEntries returns the entries from position from on: limit of them, or all up to the head or a gap. It
 // returns a PrunedError if the first is not held.
-func (s *Store) ReadEntries(from uint64, limit int) ([]ledger.Entry, error) {
+func (s *ledgerReader) ReadEntries(from uint64, limit int) ([]ledger.Entry, error) {
 	return s.readEntries(s.GetHead(), from, limit)
 }
 
-func (s *Store) readEntries(head Head, from uint64, limit int) ([]ledger.Entry, error) {
+func (s *ledgerReader) readEntries(head Head, from uint64, limit int) ([]ledger.Entry, error) {
 	if from >= head.Checkpoint.LedgerSize || limit <= 0 {
 		return nil, nil
 	}
-	return readCovered(s, func(coverage *Coverage) ([]ledger.Entry, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) ([]ledger.Entry, error) {
 		coverage, head := coverage.selectRange(from, head)
 		end := from + min(uint64(limit), head.Checkpoint.LedgerSize-from)
 		if from < coverage.FirstPosition {
@@ -99,7 +100,7 @@ func (s *Store) readEntries(head Head, from uint64, limit int) ([]ledger.Entry, 
 	})
 }
 
-func (s *Store) readEntryRange(baseHeight uint64, head Head, from, end uint64) ([]ledger.Entry, error) {
+func (s *ledgerReader) readEntryRange(baseHeight uint64, head Head, from, end uint64) ([]ledger.Entry, error) {
 	entries := make([]ledger.Entry, 0, end-from)
 	for height, position := baseHeight, from; position < end; position = from + uint64(len(entries)) {
 		var err error
@@ -119,7 +120,7 @@ func (s *Store) readEntryRange(baseHeight uint64, head Head, from, end uint64) (
 
 // appendEntries appends the entries of record with a position in [from, end). It reads only the
 // blocks that hold one.
-func (s *Store) appendEntries(entries []ledger.Entry, record *ChainRecord, from, end uint64) ([]ledger.Entry, error) {
+func (s *ledgerReader) appendEntries(entries []ledger.Entry, record *ChainRecord, from, end uint64) ([]ledger.Entry, error) {
 	nextPosition, slot := record.FirstPosition+uint64(len(record.Timeouts)), record.Checkpoint.Slot
 	// takePositions returns the first position of outcomes, and whether any of their entries is in the range.
 	takePositions := func(outcomes []protocol.Outcome) (firstPosition uint64, isNeeded bool) {
@@ -163,4 +164,21 @@ func (s *Store) appendEntries(entries []ledger.Entry, record *ChainRecord, from,
 		}
 	}
 	return entries, nil
+}
+
+// findEarlierEntry returns the latest entry with key in the ID indexes of the earlier ranges, or nil.
+func (s *ledgerReader) findEarlierEntry(key protocol.OperationKey) (*ledger.Entry, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) (*ledger.Entry, error) {
+		for _, earlier := range slices.Backward(coverage.earlierRanges) {
+			consumption, isFound, err := earlier.ids.FindInHistory(key)
+			if err != nil {
+				return nil, err
+			}
+			if isFound {
+				entry, err := s.readEntry(s.GetHead(), consumption.Position)
+				return &entry, err
+			}
+		}
+		return nil, nil
+	})
 }

@@ -2,16 +2,9 @@ package statestore
 
 import (
 	"encoding/binary"
-	"errors"
-	"os"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
-	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 )
 
 // From protocol version 4 on, the state counts the member's entries. So the store knows how many of them its gaps have, and
@@ -30,39 +23,8 @@ type CountedGaps struct {
 // countMark is the member's entry count in the ledger of ledgerSize entries.
 type countMark struct{ ledgerSize, entryCount uint64 }
 
-// GetCountStart returns the last checkpoint whose entries the state has not counted for the member, or zero.
-func (s *Store) GetCountStart() protocol.Checkpoint {
-	if head := s.GetHead(); !head.Configuration.IsVersion4() {
-		return head.Checkpoint
-	}
-	activation, admission := s.GetLastVersion3Checkpoint(), s.findAdmission()
-	if admission.Slot > activation.Slot {
-		return admission
-	}
-	return activation
-}
-
-func (s *Store) newCountMark(summary *ledger.Summary) countMark {
-	return countMark{summary.Checkpoint.LedgerSize, summary.Records.GetEntryCount(s.config.Self)}
-}
-
-// storeCountMarks durably stores the counts at both ends of the gap that installing snapshot leaves, so that
-// ListCountedGaps need not read the member's history outside it.
-func (s *Store) storeCountMarks(head, snapshot *ledger.Summary) error {
-	marks := []countMark{s.newCountMark(snapshot)}
-	if s.GetCoverage().unverifiedIDs.endPosition == 0 { // The state of an unauthenticated backup may be unconfirmed.
-		marks = append(marks, s.newCountMark(head))
-	}
-	return s.archive.writeBatch(pebble.Sync, func(batch *pebbledb.Batch) (err error) {
-		for _, mark := range marks {
-			err = errors.Join(err, batch.Set(getNumberKey(countKeyPrefix, mark.ledgerSize), codec.AppendUint(nil, mark.entryCount), nil))
-		}
-		return err
-	})
-}
-
 // ListCountedGaps returns the parts of the gaps that follow GetCountStart, in ascending order. Only the goroutine of FillGap may call it.
-func (s *Store) ListCountedGaps() (groups []CountedGaps, _ error) {
+func (s *repairer) ListCountedGaps() (groups []CountedGaps, _ error) {
 	start, gaps := s.GetCountStart(), slices.Clone(s.GetCoverage().Gaps)
 	if gaps = slices.DeleteFunc(gaps, func(gap Gap) bool { return gap.EndPosition <= start.LedgerSize }); len(gaps) == 0 {
 		return nil, nil
@@ -101,7 +63,7 @@ func (s *Store) ListCountedGaps() (groups []CountedGaps, _ error) {
 }
 
 // countKnownEntries returns the number of the member's entries in [first, end) that are staged in gaps, or held outside them.
-func (s *Store) countKnownEntries(first, end uint64, gaps []Gap) (count uint64, _ error) {
+func (s *repairer) countKnownEntries(first, end uint64, gaps []Gap) (count uint64, _ error) {
 	for _, gap := range append(slices.Clone(gaps), Gap{FirstPosition: end, EndPosition: end}) {
 		for first < gap.FirstPosition {
 			entries, err := s.history.ReadEntries(first, gap.FirstPosition, countedPageEntryCount)
@@ -119,14 +81,4 @@ func (s *Store) countKnownEntries(first, end uint64, gaps []Gap) (count uint64, 
 		count, first = count+stagedCount, gap.EndPosition
 	}
 	return count, nil
-}
-
-// discardUnprovenCounts removes the marks and the staged entries of a store of unknown origin.
-func (s *Store) discardUnprovenCounts() error {
-	if _, err := s.config.FS.Stat(s.getPath(archiveDirectory)); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return s.archive.writeBatch(pebble.Sync, func(batch *pebbledb.Batch) error {
-		return errors.Join(batch.DeleteRange([]byte{countKeyPrefix}, []byte{countKeyPrefix + 1}, nil), batch.DeleteRange([]byte{stagedKeyPrefix}, []byte{stagedKeyPrefix + 1}, nil))
-	})
 }

@@ -3,9 +3,9 @@ package statestore
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // FindFinalization returns the certificate that was committed with the chain block of slot, or nil if none is held.
-func (s *Store) FindFinalization(slot protocol.Slot) (*protocol.Certificate, error) {
+func (s *ledgerReader) FindFinalization(slot protocol.Slot) (*protocol.Certificate, error) {
 	headHeight := s.GetHead().Height
-	return readCovered(s, func(coverage *Coverage) (*protocol.Certificate, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) (*protocol.Certificate, error) {
 		height, err := s.searchHeights(coverage.BaseHeight+1, headHeight, func(entry heightEntry) bool { return entry.Slot >= slot })
 		if err != nil || height > headHeight {
 			return nil, err
@@ -20,8 +20,8 @@ func (s *Store) FindFinalization(slot protocol.Slot) (*protocol.Certificate, err
 
 // ReadBoundingFinalizations returns, in ascending order, the nearest held finalizations before and after each entry from
 // position first on, until end or about maxCount of them. It returns ErrOutOfRange or a PrunedError if it lacks the entries.
-func (s *Store) ReadBoundingFinalizations(first, end uint64, maxCount int) ([]*protocol.Certificate, error) {
-	return readCovered(s, func(coverage *Coverage) (certificates []*protocol.Certificate, _ error) {
+func (s *ledgerReader) ReadBoundingFinalizations(first, end uint64, maxCount int) ([]*protocol.Certificate, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) (certificates []*protocol.Certificate, _ error) {
 		coverage, head, err := s.selectHeldRange(coverage, first, end, end)
 		if err != nil {
 			return nil, err
@@ -49,7 +49,7 @@ func (s *Store) ReadBoundingFinalizations(first, end uint64, maxCount int) ([]*p
 	})
 }
 
-func (s *Store) readHeldCertificate(height uint64) (*protocol.Certificate, error) {
+func (s *ledgerReader) readHeldCertificate(height uint64) (*protocol.Certificate, error) {
 	record, err := s.readHeldChainRecord(height)
 	return record.Certificate, err
 }

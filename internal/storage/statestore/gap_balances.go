@@ -29,7 +29,7 @@ func formatGapBalancesName(position uint64) string {
 }
 
 // writeGapBalances stores the member's balances at the head, where an installation starts a gap, if an earlier gap is open.
-func (s *Store) writeGapBalances() error {
+func (s *memberReader) writeGapBalances() error {
 	if len(s.GetCoverage().Gaps) == 0 {
 		return nil
 	}
@@ -56,7 +56,7 @@ func readBalancesByAccount(reader *codec.Reader) map[string]uint64 {
 }
 
 // readGapBalances returns the member's balances before the gap that starts at position, or nil if they are not stored.
-func (s *Store) readGapBalances(position uint64) (map[string]uint64, error) {
+func (s *memberReader) readGapBalances(position uint64) (map[string]uint64, error) {
 	cached := s.cachedGapBalances.Load()
 	if cached == nil || cached.position != position {
 		balances, err := durablefile.DecodeFile(s.config.FS, s.getPath(formatGapBalancesName(position)), readBalancesByAccount)
@@ -73,7 +73,7 @@ func (s *Store) readGapBalances(position uint64) (map[string]uint64, error) {
 }
 
 // removeGapBalances deletes the stored balances, except those before keptGaps.
-func (s *Store) removeGapBalances(keptGaps []Gap) error {
+func (s *memberReader) removeGapBalances(keptGaps []Gap) error {
 	names, err := s.config.FS.List(s.config.Directory)
 	for _, name := range names {
 		isKept := slices.ContainsFunc(keptGaps, func(gap Gap) bool { return name == formatGapBalancesName(gap.FirstPosition) })

@@ -20,7 +20,7 @@ const importedPageEntryCount = 1 << 16
 // FillGapsFrom fills the parts of the gaps in which source has the member's entries, latest entries first. source is a
 // trusted, disposable store of the same member and ledger. Nothing else may use either. It can return ErrNeedsReopen.
 // It also replaces disputed slots by those of source.
-func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
+func (s *repairer) FillGapsFrom(ctx context.Context, source *Store) error {
 	if err := errors.Join(s.confirmSlotsFrom(source), s.splitGapsForImport(source)); err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 			covered.FirstSlot = entries[0].Slot
 		}
 		if err := s.addGapEntries(covered, entries, func(account []byte) (memberhistory.RunningBalance, error) {
-			balances := balanceReader{source, account, source.GetCoverage().Gaps}
+			balances := balanceReader{source.memberReader, account, source.GetCoverage().Gaps}
 			balance, err := s.readBalanceBefore(account, covered.EndPosition)
 			if errors.Is(err, ErrUnknownBalance) || balance.BasePosition != 0 {
 				if imported, err := balances.deriveFromEarlierHistory(covered.EndPosition, balances.resolveLine); !errors.Is(err, ErrUnknownBalance) {
@@ -65,7 +65,7 @@ func (s *Store) FillGapsFrom(ctx context.Context, source *Store) error {
 }
 
 // confirmSlotsFrom shortens each disputed range as far as source has its slots and does not dispute them.
-func (s *Store) confirmSlotsFrom(source *Store) error {
+func (s *repairer) confirmSlotsFrom(source *Store) error {
 	for _, disputed := range s.GetDisputedRanges() {
 		for covered, isHeld := findCoveredGapEnd(source, disputed); isHeld; covered, isHeld = findCoveredGapEnd(source, disputed) {
 			entries, err := source.history.ReadEntries(covered.FirstPosition, covered.EndPosition, importedPageEntryCount)
@@ -84,7 +84,7 @@ func (s *Store) confirmSlotsFrom(source *Store) error {
 
 // splitGapsForImport divides each gap in which a range that source holds ends, because a gap shrinks only from its end.
 // It stores the result first: shortenGaps would take an undivided gap with a filled start for closed.
-func (s *Store) splitGapsForImport(source *Store) error {
+func (s *repairer) splitGapsForImport(source *Store) error {
 	head, gaps := source.GetHead().Checkpoint, slices.Clone(s.GetCoverage().Gaps)
 	for _, missing := range append(slices.Clone(source.GetCoverage().Gaps), Gap{FirstPosition: head.LedgerSize, FirstSlot: head.Slot + 1}) {
 		index := slices.IndexFunc(gaps, func(gap Gap) bool {
@@ -109,7 +109,7 @@ func (s *Store) splitGapsForImport(source *Store) error {
 }
 
 // importDisputedRanges durably marks the disputed ranges of source that hold one of entries, and reports whether any does.
-func (s *Store) importDisputedRanges(source *Store, entries []ledger.Entry) (isDisputed bool, _ error) {
+func (s *repairer) importDisputedRanges(source *Store, entries []ledger.Entry) (isDisputed bool, _ error) {
 	for _, disputed := range source.GetDisputedRanges() {
 		if !slices.ContainsFunc(entries, func(entry ledger.Entry) bool {
 			return disputed.FirstPosition <= entry.Position && entry.Position < disputed.EndPosition
@@ -125,7 +125,7 @@ func (s *Store) importDisputedRanges(source *Store, entries []ledger.Entry) (isD
 }
 
 // findImportableRange returns the latest end of a gap that source covers.
-func (s *Store) findImportableRange(source *Store) (covered memberhistory.Range, isHeld bool) {
+func (s *repairer) findImportableRange(source *Store) (covered memberhistory.Range, isHeld bool) {
 	for _, gap := range slices.Backward(s.GetCoverage().Gaps) {
 		if covered, isHeld = findCoveredGapEnd(source, gap); isHeld {
 			return covered, true

@@ -36,7 +36,7 @@ func decodeHeightEntry(data []byte) heightEntry {
 	}
 }
 
-func (s *Store) readHeightEntry(height uint64) (heightEntry, error) {
+func (s *ledgerReader) readHeightEntry(height uint64) (heightEntry, error) {
 	if height == 0 {
 		return heightEntry{Reference: protocol.Reference{Block: s.config.Network.GenesisHash}}, nil
 	}
@@ -49,7 +49,7 @@ func (s *Store) readHeightEntry(height uint64) (heightEntry, error) {
 
 // searchHeights returns the lowest height from low to high for which the monotonic isReached holds,
 // or high + 1.
-func (s *Store) searchHeights(low, high uint64, isReached func(heightEntry) bool) (uint64, error) {
+func (s *ledgerReader) searchHeights(low, high uint64, isReached func(heightEntry) bool) (uint64, error) {
 	// The first probe is low itself, which is the result for a sequential reader.
 	for end, probe := high+1, low; ; probe = low + (end-low)/2 {
 		if low >= end {
@@ -68,8 +68,8 @@ func (s *Store) searchHeights(low, high uint64, isReached func(heightEntry) bool
 }
 
 // findFirstPosition returns a position that separates the member's entries before slot from its others.
-func (s *Store) findFirstPosition(head Head, slot protocol.Slot) (uint64, error) {
-	return readCovered(s, func(coverage *Coverage) (uint64, error) {
+func (s *ledgerReader) findFirstPosition(head Head, slot protocol.Slot) (uint64, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) (uint64, error) {
 		if coverage.BaseHeight > 0 && slot <= coverage.BaseSlot {
 			disputedRanges := s.GetDisputedRanges()
 			position, isFound, err := s.archive.findFirstPosition(slot)
@@ -93,12 +93,12 @@ func (s *Store) findFirstPosition(head Head, slot protocol.Slot) (uint64, error)
 }
 
 // subtractDuration returns the earliest slot that is within durationMs of slot.
-func (s *Store) subtractDuration(slot protocol.Slot, durationMs int64) protocol.Slot {
+func (s *ledgerReader) subtractDuration(slot protocol.Slot, durationMs int64) protocol.Slot {
 	return slot - min(slot, s.config.Network.Timing.CountSlots(durationMs))
 }
 
 // dropOldReferences removes the references beyond the maximum lifetime of the last one.
-func (s *Store) dropOldReferences(references []protocol.Reference) []protocol.Reference {
+func (s *ledgerReader) dropOldReferences(references []protocol.Reference) []protocol.Reference {
 	oldestSlot := s.subtractDuration(references[len(references)-1].Slot, s.config.Network.Timing.MaxLifetimeMs)
 	index, _ := slices.BinarySearchFunc(references, oldestSlot, compareReferenceSlot)
 	return references[index:]
@@ -109,14 +109,14 @@ func compareReferenceSlot(reference protocol.Reference, slot protocol.Slot) int 
 }
 
 // countReferences returns how many chain blocks up to height can be within its maximum lifetime.
-func (s *Store) countReferences(height uint64) uint64 {
+func (s *ledgerReader) countReferences(height uint64) uint64 {
 	// Slots strictly increase along the chain, so a lifetime has no more heights than slots.
 	timing := s.config.Network.Timing
 	return min(height, uint64(timing.CountSlots(timing.MaxLifetimeMs))+1)
 }
 
 // readLatestReferences returns the last countReferences chain blocks up to height.
-func (s *Store) readLatestReferences(height uint64) (references []protocol.Reference, _ error) {
+func (s *ledgerReader) readLatestReferences(height uint64) (references []protocol.Reference, _ error) {
 	count := s.countReferences(height)
 	encoded, err := s.heights.Read(height-count, int(count))
 	for element := range slices.Chunk(encoded, heightEntrySizeBytes) {
@@ -126,13 +126,13 @@ func (s *Store) readLatestReferences(height uint64) (references []protocol.Refer
 }
 
 // readReferences returns the chain blocks within the maximum lifetime of the one at height.
-func (s *Store) readReferences(height uint64) ([]protocol.Reference, error) {
+func (s *ledgerReader) readReferences(height uint64) ([]protocol.Reference, error) {
 	references, err := s.readLatestReferences(height)
 	return s.dropOldReferences(slices.Insert(references, 0, protocol.Reference{Block: s.config.Network.GenesisHash})), err
 }
 
 // HasChainBlock implements ledger.FinalState.
-func (s *Store) HasChainBlock(reference protocol.Reference) bool {
+func (s *ledgerReader) HasChainBlock(reference protocol.Reference) bool {
 	references := s.head.Load().references
 	index, isFound := slices.BinarySearchFunc(references, reference.Slot, compareReferenceSlot)
 	return isFound && references[index] == reference

@@ -12,7 +12,7 @@ import (
 var ErrNeedsReopen = memberhistory.ErrNeedsRepair
 
 // repairHistory calls memberhistory.RepairLog. The savepoint's gaps may be outdated, but include every current one.
-func (s *Store) repairHistory(config memberhistory.Config) error {
+func (s *repairer) repairHistory(config memberhistory.Config) error {
 	savepoint, err := peekSavepoint(s.config.FS, s.config.Directory)
 	if err != nil {
 		return err
@@ -26,7 +26,7 @@ func (s *Store) repairHistory(config memberhistory.Config) error {
 
 // checkOldestChainBlock returns ErrCorrupt if the chain log or the block log lacks the start of the history that the
 // coverage states. The logs themselves cannot tell a lost first segment from a pruned one.
-func (s *Store) checkOldestChainBlock() error {
+func (s *repairer) checkOldestChainBlock() error {
 	oldest, head := s.GetCoverage(), s.GetHead()
 	if len(oldest.earlierRanges) > 0 {
 		oldest, head = oldest.earlierRanges[0].Coverage, oldest.earlierRanges[0].head
@@ -56,7 +56,7 @@ func (s *Store) checkOldestChainBlock() error {
 // MarkPrunedHistoryUnverified makes a gap of each range of which the store holds only the member's entries.
 // VerifyContent proves those entries, but not that none is missing. They stay, and the backfill compares them with
 // the ledger. Look-ups no longer use the ID index for those ranges. The caller must then close the store.
-func (s *Store) MarkPrunedHistoryUnverified() error {
+func (s *repairer) MarkPrunedHistoryUnverified() error {
 	coverage := s.GetCoverage()
 	var gaps []Gap
 	next := Gap{FirstSlot: 1}

@@ -14,7 +14,7 @@ const maxEarlierEntryCount = 256
 
 // ResolveID returns what the final ledger holds about the ID of key: its deciding entries, their proven absence, or
 // that the store cannot tell. Missing history is no error.
-func (s *Store) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error) {
+func (s *idResolver) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error) {
 	// The coverage precedes the search, because the backfill adds entries before it shortens a gap.
 	isOwnMember := key.Member == s.config.Self
 	coverage := s.GetCoverage()
@@ -79,7 +79,7 @@ func (s *Store) ResolveID(key protocol.OperationKey) (ledger.IDResolution, error
 
 // IsDecidingOwnEntry reports whether unpaid, an entry of the member's history, decides its ID among the entries in that
 // history. Unlike that of ResolveID, the result does not depend on the store's retention.
-func (s *Store) IsDecidingOwnEntry(unpaid ledger.Entry) (bool, error) {
+func (s *idResolver) IsDecidingOwnEntry(unpaid ledger.Entry) (bool, error) {
 	resolution := ledger.IDResolution{Key: unpaid.Operation.GetKey()}
 	for end := s.GetHead().Checkpoint.LedgerSize; ; {
 		entry, isFound, err := s.history.FindEntry(resolution.Key, end)
@@ -97,7 +97,7 @@ func (s *Store) IsDecidingOwnEntry(unpaid ledger.Entry) (bool, error) {
 }
 
 // IsVersion4Entry reports whether protocol version 4 or a later one executed the committed entry at position.
-func (s *Store) IsVersion4Entry(position uint64) bool {
+func (s *idResolver) IsVersion4Entry(position uint64) bool {
 	transitions := s.GetTransitions()
 	number := sort.Search(len(transitions), func(index int) bool { return position < transitions[index].Certificate.Checkpoint.LedgerSize })
 	epoch, err := s.config.Network.GetEpoch(uint32(number))
@@ -106,7 +106,7 @@ func (s *Store) IsVersion4Entry(position uint64) bool {
 
 // addKeyEntries adds the entries under key to resolution. missing is the PrunedError of FindEntry, and unread that of an
 // earlier entry which may have paid the ID.
-func (s *Store) addKeyEntries(resolution *ledger.IDResolution, key protocol.OperationKey) (missing, unread *PrunedError, _ error) {
+func (s *idResolver) addKeyEntries(resolution *ledger.IDResolution, key protocol.OperationKey) (missing, unread *PrunedError, _ error) {
 	last, isFound, err := s.FindEntry(key)
 	missing, isPruned := errors.AsType[*PrunedError](err)
 	var entries []ledger.Entry
@@ -130,7 +130,7 @@ func (s *Store) addKeyEntries(resolution *ledger.IDResolution, key protocol.Oper
 }
 
 // appendEarlierEntries appends the entries under key that last may hide, the latest first. last has no Operation if it is not held.
-func (s *Store) appendEarlierEntries(entries []ledger.Entry, key protocol.OperationKey, last ledger.Entry) (_ []ledger.Entry, unread *PrunedError, _ error) {
+func (s *idResolver) appendEarlierEntries(entries []ledger.Entry, key protocol.OperationKey, last ledger.Entry) (_ []ledger.Entry, unread *PrunedError, _ error) {
 	consumptions, err := s.listConsumptions(key)
 	if err != nil {
 		return nil, nil, err
@@ -176,8 +176,8 @@ func (s *Store) appendEarlierEntries(entries []ledger.Entry, key protocol.Operat
 }
 
 // listConsumptions returns those of key in the ID index and then in the indexes of the earlier ranges, each the latest first.
-func (s *Store) listConsumptions(key protocol.OperationKey) ([]ledger.Consumption, error) {
-	return readCovered(s, func(coverage *Coverage) ([]ledger.Consumption, error) {
+func (s *idResolver) listConsumptions(key protocol.OperationKey) ([]ledger.Consumption, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) ([]ledger.Consumption, error) {
 		consumptions, err := s.ids.ListInHistory(key)
 		consumptions = slices.DeleteFunc(consumptions, func(found ledger.Consumption) bool { return found.Position < coverage.unverifiedIDs.endPosition })
 		for _, earlier := range slices.Backward(coverage.earlierRanges) {
@@ -189,7 +189,7 @@ func (s *Store) listConsumptions(key protocol.OperationKey) ([]ledger.Consumptio
 }
 
 // addEntries omits a released reservation that a later use of its ID follows. It paid nothing, and that use may have.
-func (s *Store) addEntries(resolution *ledger.IDResolution, entries []ledger.Entry) error {
+func (s *idResolver) addEntries(resolution *ledger.IDResolution, entries []ledger.Entry) error {
 	for _, entry := range entries {
 		if entry.Outcome == protocol.OutcomeReserved && resolution.IsApplied() && entry.Position < resolution.Entry.Position {
 			reservation, err := s.FindDecision(entry.Operation, entry.Position)
@@ -239,11 +239,11 @@ func (c *Coverage) findUncoveredIDs(isOwnMember bool) *PrunedError {
 }
 
 // CountGaps returns the number of gaps in the member's history.
-func (s *Store) CountGaps() int { return len(s.GetCoverage().Gaps) }
+func (s *idResolver) CountGaps() int { return len(s.GetCoverage().Gaps) }
 
 // StoreUnknownOutcomes durably records that attempts with keys may have executed in history which the store lacks. While it
 // lacks that history, FindEntry returns a PrunedError for them, which keeps their IDs from being sent again.
-func (s *Store) StoreUnknownOutcomes(keys []protocol.OperationKey) error {
+func (s *idResolver) StoreUnknownOutcomes(keys []protocol.OperationKey) error {
 	if len(keys) == 0 {
 		return nil
 	}

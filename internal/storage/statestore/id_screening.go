@@ -20,7 +20,7 @@ const (
 )
 
 // ScreenBlock prepares FindConsumption for the operations of block.
-func (s *Store) ScreenBlock(block *protocol.Block) {
+func (s *idResolver) ScreenBlock(block *protocol.Block) {
 	if !s.ids.NeedsScreening(idindex.ScopeWindow) {
 		return
 	}
@@ -34,7 +34,7 @@ func (s *Store) ScreenBlock(block *protocol.Block) {
 }
 
 // ScreenIDs prepares ResolveID for the IDs of operations, which are those of one member.
-func (s *Store) ScreenIDs(operations []protocol.Operation) {
+func (s *idResolver) ScreenIDs(operations []protocol.Operation) {
 	if len(operations) == 0 {
 		return
 	}
@@ -54,7 +54,7 @@ func (s *Store) ScreenIDs(operations []protocol.Operation) {
 }
 
 // screenOwnIDs with readsRepeats also brings the pages for the IDs that exist into the page cache.
-func (s *Store) screenOwnIDs(operations []protocol.Operation, readsRepeats bool) {
+func (s *idResolver) screenOwnIDs(operations []protocol.Operation, readsRepeats bool) {
 	for index := range operations {
 		if mayExist, _ := s.history.MayHaveOwnID(operations[index].GetKey()); mayExist && readsRepeats {
 			_, _ = s.ResolveID(operations[index].GetKey())
@@ -63,7 +63,7 @@ func (s *Store) screenOwnIDs(operations []protocol.Operation, readsRepeats bool)
 }
 
 // screenIndexedIDs with readsHistory also brings the pages of the member history's index into the page cache.
-func (s *Store) screenIndexedIDs(operations []protocol.Operation, readsHistory bool) {
+func (s *idResolver) screenIndexedIDs(operations []protocol.Operation, readsHistory bool) {
 	keys := make([]protocol.OperationKey, 0, 2*readerKeyCount)
 	for index := range operations {
 		keys = append(keys, operations[index].GetKey(), operations[index].GetKey().ToggleExpiryMarker())
@@ -75,7 +75,7 @@ func (s *Store) screenIndexedIDs(operations []protocol.Operation, readsHistory b
 }
 
 // isDecidedByHistory reports whether the member history has every entry of member.
-func (s *Store) isDecidedByHistory(coverage *Coverage, member protocol.MemberIndex) bool {
+func (s *idResolver) isDecidedByHistory(coverage *Coverage, member protocol.MemberIndex) bool {
 	return member == s.config.Self && len(coverage.Gaps) == 0
 }
 

@@ -56,7 +56,7 @@ func (s *Store) Install(snapshot Snapshot) error {
 }
 
 // prepareInstallation writes everything except the savepoint, and returns the coverage after it.
-func (s *Store) prepareInstallation(head *headState, snapshot Snapshot) (coverage *Coverage, err error) {
+func (s *pruner) prepareInstallation(head *headState, snapshot Snapshot) (coverage *Coverage, err error) {
 	if coverage, err = s.archiveAll(func() error { return nil }); err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func appendGap(gaps []Gap, added Gap) []Gap {
 	return append(slices.Clone(gaps), added)
 }
 
-func (s *Store) buildIDIndex(coverage *Coverage, snapshot Snapshot) error {
+func (s *pruner) buildIDIndex(coverage *Coverage, snapshot Snapshot) error {
 	config := s.getIDIndexConfig(coverage, coverage.FirstIndexedSlot)
 	config.IsBulkLoad, config.MemtableEntryCount = true, min(4*config.MemtableEntryCount, idindex.MaxMemtableEntryCount)
 	index, err := idindex.Open(config)
@@ -112,7 +112,7 @@ func (c *Coverage) getIDIndexName() string {
 	return fmt.Sprintf("%s.%d", idIndexDirectory, c.snapshotHeight)
 }
 
-func (s *Store) getIDIndexConfig(coverage *Coverage, windowStart protocol.Slot) idindex.Config {
+func (s *pruner) getIDIndexConfig(coverage *Coverage, windowStart protocol.Slot) idindex.Config {
 	return idindex.Config{
 		FS: s.config.FS, Directory: s.getPath(coverage.getIDIndexName()), MemtableEntryCount: s.limits.memtableEntryCount, MaxFilterSizeBytes: s.config.MaxIDFilterSizeBytes,
 		FirstPosition: coverage.FirstIndexedPosition, WindowStart: windowStart,
@@ -121,7 +121,7 @@ func (s *Store) getIDIndexConfig(coverage *Coverage, windowStart protocol.Slot) 
 }
 
 // finishInstallation removes the ID indexes that are not in use, and moves the member history past the last gap.
-func (s *Store) finishInstallation() error {
+func (s *pruner) finishInstallation() error {
 	coverage := s.GetCoverage()
 	names, err := s.config.FS.List(s.config.Directory)
 	for _, name := range names {

@@ -56,7 +56,7 @@ func (c *leafCache) getMissCount() uint64 {
 }
 
 // readLeaves returns the leaf hashes in [from, end), which is within coverage and within one group.
-func (s *Store) readLeaves(coverage *Coverage, from, end uint64) ([]tlog.Hash, error) {
+func (s *ledgerReader) readLeaves(coverage *Coverage, from, end uint64) ([]tlog.Hash, error) {
 	firstPosition := max(from-from%leafGroupSize, coverage.FirstPosition)
 	leaves := s.leaves.findLeaves(firstPosition, end-firstPosition)
 	if leaves == nil {

@@ -28,24 +28,24 @@ type EntryPage struct {
 }
 
 // ListEntries returns a page of the member's own entries that filter selects.
-func (s *Store) ListEntries(filter memberhistory.Filter, query PageQuery) (EntryPage, error) {
+func (s *memberReader) ListEntries(filter memberhistory.Filter, query PageQuery) (EntryPage, error) {
 	return s.readEntryPage(query, func(page memberhistory.Page) ([]ledger.Entry, error) { return s.history.ListEntries(filter, page) })
 }
 
 // ListOutcomes returns a page of memberhistory.History.ListOutcomes.
-func (s *Store) ListOutcomes(filter memberhistory.Filter, query PageQuery) (EntryPage, error) {
+func (s *memberReader) ListOutcomes(filter memberhistory.Filter, query PageQuery) (EntryPage, error) {
 	return s.readEntryPage(query, func(page memberhistory.Page) ([]ledger.Entry, error) { return s.history.ListOutcomes(filter, page) })
 }
 
 // FindByReference returns a page of the member's own entries for which Config.NewReferences gives any of references.
-func (s *Store) FindByReference(query PageQuery, references ...string) (EntryPage, error) {
+func (s *memberReader) FindByReference(query PageQuery, references ...string) (EntryPage, error) {
 	return s.readEntryPage(query, func(page memberhistory.Page) ([]ledger.Entry, error) {
 		return s.history.FindByReference(page, references...)
 	})
 }
 
 // readEntryPage reads from the cursor, which is the first position to examine, up to the nearest gap.
-func (s *Store) readEntryPage(query PageQuery, read func(memberhistory.Page) ([]ledger.Entry, error)) (result EntryPage, err error) {
+func (s *memberReader) readEntryPage(query PageQuery, read func(memberhistory.Page) ([]ledger.Entry, error)) (result EntryPage, err error) {
 	result.Head = s.GetHead()
 	if query.Limit <= 0 {
 		query.Limit = DefaultListingEntryCount

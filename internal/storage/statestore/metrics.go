@@ -12,7 +12,7 @@ type metrics struct {
 	collectors     []prometheus.Collector
 }
 
-func newMetrics(store *Store) *metrics {
+func newMetrics(store *ledgerReader) *metrics {
 	commitSeconds := prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: metricPrefix + "commit_seconds", Help: "Duration of a commit to the final state.", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 	})

@@ -2,7 +2,6 @@ package statestore
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -80,13 +79,7 @@ func Open(config Config) (*Store, error) { return openWithLimits(config, default
 func openWithLimits(config Config, limits limits) (*Store, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	store := &Store{config: config, limits: limits, blocks: newBlockCache(config.Blocks), captures: make(chan *Capture, 1)}
-	store.leaves.readers = make(chan struct{}, maxLeafReaderCount)
-	store.archive.store, store.archive.directoryName = store, archiveDirectory
-	store.decisions.store, store.decisions.directoryName = store, decisionDirectory
-	store.coverage.Store(&Coverage{})
-	store.metrics = newMetrics(store)
-	store.ctx, store.cancel = context.WithCancelCause(context.Background())
+	store := newStore(config, limits)
 	startTime := time.Now()
 	err := store.openFiles()
 	if err == nil {
@@ -118,8 +111,6 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 		"account_count", store.accounts.GetCount(), "duration", time.Since(startTime))
 	return store, nil
 }
-
-func (s *Store) getPath(name string) string { return s.config.FS.PathJoin(s.config.Directory, name) }
 
 func (s *Store) openFiles() (err error) {
 	fs := s.config.FS

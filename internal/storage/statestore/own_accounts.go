@@ -6,7 +6,7 @@ import (
 )
 
 // ListAccounts returns up to limit of the member's own accounts at one head, by name from firstName on.
-func (s *Store) ListAccounts(firstName string, limit int) (accounts []ledger.AccountChange, _ Head, _ error) {
+func (s *memberReader) ListAccounts(firstName string, limit int) (accounts []ledger.AccountChange, _ Head, _ error) {
 	s.accounts.ListNames(s.config.Self, firstName, 1) // Its first scan must not delay a commit.
 	s.applyMutex.RLock()
 	defer s.applyMutex.RUnlock()
@@ -22,7 +22,7 @@ func (s *Store) ListAccounts(firstName string, limit int) (accounts []ledger.Acc
 
 // ReadOpeningBalances returns the balance before fromSlot of each account that ListAccounts returned with head,
 // or a PrunedError if the history has a gap since then, or disputed times around it. It reads one record per account.
-func (s *Store) ReadOpeningBalances(accounts []ledger.AccountChange, head Head, fromSlot protocol.Slot) ([]uint64, error) {
+func (s *memberReader) ReadOpeningBalances(accounts []ledger.AccountChange, head Head, fromSlot protocol.Slot) ([]uint64, error) {
 	gaps := s.GetCoverage().Gaps
 	if _, err := findGapAfter(gaps, StatementQuery{FromSlot: fromSlot}); err != nil {
 		return nil, err

@@ -36,7 +36,7 @@ func orderMerkleNodes(diff *ledger.Diff) ([]protocol.Hash, error) {
 }
 
 // ProveInclusion returns the RFC 6962 audit path of position in the ledger of ledgerSize entries.
-func (s *Store) ProveInclusion(position, ledgerSize uint64) ([]protocol.Hash, error) {
+func (s *ledgerReader) ProveInclusion(position, ledgerSize uint64) ([]protocol.Hash, error) {
 	if headSize := s.GetHead().Checkpoint.LedgerSize; position >= ledgerSize || ledgerSize > headSize {
 		return nil, fmt.Errorf("%w: expected position %d < ledger size %d <= committed size %d", ErrOutOfRange, position, ledgerSize, headSize)
 	}
@@ -46,14 +46,14 @@ func (s *Store) ProveInclusion(position, ledgerSize uint64) ([]protocol.Hash, er
 }
 
 // ProveHeldEntry is ProveInclusion, and also proves an own entry that precedes the base.
-func (s *Store) ProveHeldEntry(position, ledgerSize uint64) ([]protocol.Hash, error) {
+func (s *ledgerReader) ProveHeldEntry(position, ledgerSize uint64) ([]protocol.Hash, error) {
 	return s.buildProof(ledgerSize, func(held tlog.HashReader) ([]tlog.Hash, error) {
 		return tlog.ProveRecord(int64(ledgerSize), int64(position), s.addArchivedHashes(held))
 	})
 }
 
 // addArchivedHashes returns a reader that takes from the archive each node that held reports as pruned.
-func (s *Store) addArchivedHashes(held tlog.HashReader) tlog.HashReader {
+func (s *ledgerReader) addArchivedHashes(held tlog.HashReader) tlog.HashReader {
 	return newHashReader(func(level int, index uint64) (tlog.Hash, error) {
 		hashes, heldErr := held.ReadHashes([]int64{tlog.StoredHashIndex(level, int64(index))})
 		if heldErr == nil {
@@ -70,15 +70,15 @@ func (s *Store) addArchivedHashes(held tlog.HashReader) tlog.HashReader {
 }
 
 // ProveInHead returns the proof of a held entry in the latest log, as a return carries it.
-func (s *Store) ProveInHead(entry ledger.Entry) (*protocol.EntryProof, error) {
+func (s *ledgerReader) ProveInHead(entry ledger.Entry) (*protocol.EntryProof, error) {
 	ledgerSize, leafSlot := s.GetHead().Checkpoint.LedgerSize, s.GetLogFormat().GetLeafSlot(entry.Position, entry.Slot)
 	path, err := s.ProveHeldEntry(entry.Position, ledgerSize)
 	return &protocol.EntryProof{Operation: *entry.Operation, Position: entry.Position, LeafSlot: leafSlot, LedgerSize: ledgerSize, InclusionPath: path}, err
 }
 
 // buildProof calls prove with the Merkle nodes of the held range in which the ledger of ledgerSize entries ends.
-func (s *Store) buildProof(ledgerSize uint64, prove func(tlog.HashReader) ([]tlog.Hash, error)) ([]protocol.Hash, error) {
-	return readCovered(s, func(coverage *Coverage) ([]protocol.Hash, error) {
+func (s *ledgerReader) buildProof(ledgerSize uint64, prove func(tlog.HashReader) ([]tlog.Hash, error)) ([]protocol.Hash, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) ([]protocol.Hash, error) {
 		coverage, _ = coverage.selectRange(ledgerSize-1, Head{})
 		return convertProof(prove(newHashReader(func(level int, index uint64) (tlog.Hash, error) { return s.readMerkleHash(coverage, level, index) })))
 	})
@@ -92,8 +92,8 @@ type EntryProof struct {
 }
 
 // ProveEntry proves the entry at position in the head, or an entry before the base in an earlier checkpoint.
-func (s *Store) ProveEntry(position uint64) (EntryProof, error) {
-	return readCovered(s, func(coverage *Coverage) (proof EntryProof, err error) {
+func (s *ledgerReader) ProveEntry(position uint64) (EntryProof, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) (proof EntryProof, err error) {
 		coverage, head := coverage.selectRange(position, s.GetHead())
 		if proof.Entry, err = s.readEntry(head, position); err != nil {
 			return proof, err
@@ -110,7 +110,7 @@ func (s *Store) ProveEntry(position uint64) (EntryProof, error) {
 
 // ProveConsistency returns the RFC 6962 proof that the ledger of newSize entries extends that of
 // oldSize entries. It is empty if oldSize is zero or newSize.
-func (s *Store) ProveConsistency(oldSize, newSize uint64) ([]protocol.Hash, error) {
+func (s *ledgerReader) ProveConsistency(oldSize, newSize uint64) ([]protocol.Hash, error) {
 	if headSize := s.GetHead().Checkpoint.LedgerSize; oldSize > newSize || newSize > headSize {
 		return nil, fmt.Errorf("%w: expected old size %d <= new size %d <= committed size %d", ErrOutOfRange, oldSize, newSize, headSize)
 	}
@@ -147,7 +147,7 @@ func newHashReader(readHash func(level int, index uint64) (tlog.Hash, error)) tl
 }
 
 // readMerkleHash returns a node that ends after the base of coverage or is on its frontier, or a PrunedError.
-func (s *Store) readMerkleHash(coverage *Coverage, level int, index uint64) (tlog.Hash, error) {
+func (s *ledgerReader) readMerkleHash(coverage *Coverage, level int, index uint64) (tlog.Hash, error) {
 	switch {
 	case (index+1)<<level <= coverage.FirstPosition:
 		for _, node := range coverage.listFrontierNodes() {
@@ -175,7 +175,7 @@ func (s *Store) readMerkleHash(coverage *Coverage, level int, index uint64) (tlo
 }
 
 // GetLogFormat returns the format of the committed log.
-func (s *Store) GetLogFormat() protocol.LogFormat {
+func (s *ledgerReader) GetLogFormat() protocol.LogFormat {
 	if s.config.Network.Configuration.IsVersion2() {
 		return protocol.LogFormat{}
 	}

@@ -16,13 +16,13 @@ import (
 // ledger state has only the hash, and a vote must repeat the change.
 const proposalDirectory = "proposals"
 
-func (s *Store) getProposalPath(hash protocol.Hash) string {
+func (s *ledgerReader) getProposalPath(hash protocol.Hash) string {
 	return s.config.FS.PathJoin(s.getPath(proposalDirectory), hash.String())
 }
 
 // ReadProposedChange returns the change of an open proposal. It returns a PrunedError if the store
 // started from a snapshot after the proposal, and no vote for it has been committed since.
-func (s *Store) ReadProposedChange(proposal *governance.Proposal) (*governance.Change, error) {
+func (s *ledgerReader) ReadProposedChange(proposal *governance.Proposal) (*governance.Change, error) {
 	payload, err := s.readProposalPayload(proposal)
 	if err != nil {
 		return nil, err
@@ -32,7 +32,7 @@ func (s *Store) ReadProposedChange(proposal *governance.Proposal) (*governance.C
 }
 
 // ListMissingProposals returns the open proposals for which ReadProposedChange returns a PrunedError.
-func (s *Store) ListMissingProposals() []governance.Proposal {
+func (s *ledgerReader) ListMissingProposals() []governance.Proposal {
 	return slices.DeleteFunc(slices.Clone(s.GetHead().Governance.Proposals), func(proposal governance.Proposal) bool {
 		_, err := s.readProposalPayload(&proposal)
 		return !IsPruned(err)
@@ -40,14 +40,14 @@ func (s *Store) ListMissingProposals() []governance.Proposal {
 }
 
 // AddProposalPayload durably stores payload if it is a governance action whose change has hash.
-func (s *Store) AddProposalPayload(hash protocol.Hash, payload []byte) (isAdded bool, _ error) {
+func (s *ledgerReader) AddProposalPayload(hash protocol.Hash, payload []byte) (isAdded bool, _ error) {
 	if action, err := governance.DecodeAction(payload, protocol.LatestVersion); err == nil && action.Change != nil && action.Change.ComputeHash() == hash {
 		return true, s.writeProposalPayload(hash, payload)
 	}
 	return false, nil
 }
 
-func (s *Store) readProposalPayload(proposal *governance.Proposal) ([]byte, error) {
+func (s *ledgerReader) readProposalPayload(proposal *governance.Proposal) ([]byte, error) {
 	entries, entryErr := s.ReadEntries(proposal.Position, 1)
 	if entryErr == nil {
 		return entries[0].Operation.Payload, nil
@@ -59,7 +59,7 @@ func (s *Store) readProposalPayload(proposal *governance.Proposal) ([]byte, erro
 	return payload, err
 }
 
-func (s *Store) writeProposalPayload(hash protocol.Hash, payload []byte) error {
+func (s *ledgerReader) writeProposalPayload(hash protocol.Hash, payload []byte) error {
 	if err := durablefile.CreateDirectory(s.config.FS, s.getPath(proposalDirectory)); err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (s *Store) writeProposalPayload(hash protocol.Hash, payload []byte) error {
 
 // keepProposals copies the open proposals whose entries a pruning step from previous to next deletes, and
 // removes the copies of closed ones.
-func (s *Store) keepProposals(previous, next *Coverage) error {
+func (s *ledgerReader) keepProposals(previous, next *Coverage) error {
 	// The listing precedes the head, so that a file that a concurrent commit adds is not taken for a closed one.
 	names, err := s.config.FS.List(s.getPath(proposalDirectory))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -101,7 +101,7 @@ func (s *Store) keepProposals(previous, next *Coverage) error {
 }
 
 // recoverProposals copies from the votes in diff the changes that the store lacks, as after a snapshot.
-func (s *Store) recoverProposals(diff *ledger.Diff) error {
+func (s *ledgerReader) recoverProposals(diff *ledger.Diff) error {
 	proposals := diff.Governance.Proposals
 	if len(proposals) == 0 || proposals[0].Position >= s.GetCoverage().FirstPosition {
 		return nil

@@ -22,7 +22,7 @@ const (
 
 // Prune takes one step toward deleting the history up to lastSlot, and reports whether it made progress.
 // The member's own entries stay. It calls yield between chain blocks. One goroutine may call it.
-func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) {
+func (s *pruner) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) {
 	if len(s.GetCoverage().earlierRanges) > 0 {
 		return s.pruneEarlierRange(lastSlot, yield)
 	}
@@ -56,7 +56,7 @@ func (s *Store) Prune(lastSlot protocol.Slot, yield func() error) (bool, error) 
 }
 
 // prepareDeletion durably keeps what must outlive the entries between the bases of previous and next.
-func (s *Store) prepareDeletion(previous, next *Coverage, yield func() error) error {
+func (s *pruner) prepareDeletion(previous, next *Coverage, yield func() error) error {
 	if err := s.keepProposals(previous, next); err != nil || s.config.KeepEntries == nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (s *Store) prepareDeletion(previous, next *Coverage, yield func() error) er
 }
 
 // deleteBeforeBase deletes the chain records, heights and Merkle nodes that precede the oldest held range.
-func (s *Store) deleteBeforeBase(oldest *Coverage) error {
+func (s *pruner) deleteBeforeBase(oldest *Coverage) error {
 	base, err := s.readHeightEntry(oldest.BaseHeight)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func (s *Store) deleteBeforeBase(oldest *Coverage) error {
 }
 
 // archiveAll archives the own entries up to the head, and returns the coverage whose base is there.
-func (s *Store) archiveAll(yield func() error) (coverage *Coverage, err error) {
+func (s *pruner) archiveAll(yield func() error) (coverage *Coverage, err error) {
 	headHeight := s.GetHead().Height
 	for coverage = s.GetCoverage(); err == nil && coverage.BaseHeight < headHeight; {
 		coverage, err = s.archiveStep(coverage, headHeight, yield)
@@ -86,7 +86,7 @@ func (s *Store) archiveAll(yield func() error) (coverage *Coverage, err error) {
 
 // archiveStep archives the own entries from the base of previous up to a finalization at or below
 // maxHeight. It returns the coverage whose base is there, or previous if there is none.
-func (s *Store) archiveStep(previous *Coverage, maxHeight uint64, yield func() error) (next *Coverage, err error) {
+func (s *pruner) archiveStep(previous *Coverage, maxHeight uint64, yield func() error) (next *Coverage, err error) {
 	for ; maxHeight > previous.BaseHeight; maxHeight-- {
 		if record, err := s.ReadChainRecord(maxHeight); err != nil {
 			return nil, err
@@ -207,7 +207,7 @@ func (w *archiveWriter) listFrontierHashes() (hashes []protocol.Hash) {
 }
 
 // commitArchiveStep makes the step of writer durable. Its log must have the root of certificate.
-func (s *Store) commitArchiveStep(writer *archiveWriter, certificate *protocol.Certificate) error {
+func (s *pruner) commitArchiveStep(writer *archiveWriter, certificate *protocol.Certificate) error {
 	if err := writer.addCertificate(certificate); err != nil || writer.batch.Empty() {
 		return err
 	}

@@ -209,7 +209,7 @@ func readConfiguration(reader *codec.Reader) *protocol.Configuration {
 	return configuration
 }
 
-func (s *Store) readChainRecordAt(location recordlog.Location) (ChainRecord, error) {
+func (s *ledgerReader) readChainRecordAt(location recordlog.Location) (ChainRecord, error) {
 	payload, err := s.log.Read(location)
 	if err != nil {
 		return ChainRecord{}, err
@@ -221,16 +221,16 @@ func (s *Store) readChainRecordAt(location recordlog.Location) (ChainRecord, err
 	return record, nil
 }
 
-func (s *Store) describeInvalidRecord(location recordlog.Location, err error) error {
+func (s *ledgerReader) describeInvalidRecord(location recordlog.Location, err error) error {
 	return fmt.Errorf("%w: %s, segment %d, offset %d: %w", ErrCorrupt, s.getPath(chainLogDirectory), location.Segment, location.Offset, err)
 }
 
 // ReadChainRecord returns the record of a height from 1 to that of the head, ErrOutOfRange or a PrunedError.
-func (s *Store) ReadChainRecord(height uint64) (ChainRecord, error) {
+func (s *ledgerReader) ReadChainRecord(height uint64) (ChainRecord, error) {
 	if headHeight := s.GetHead().Height; height == 0 || height > headHeight {
 		return ChainRecord{}, fmt.Errorf("%w: height is %d, expected 1 to %d", ErrOutOfRange, height, headHeight)
 	}
-	return readCovered(s, func(coverage *Coverage) (ChainRecord, error) {
+	return readCovered(s.finalState, func(coverage *Coverage) (ChainRecord, error) {
 		if height <= coverage.BaseHeight {
 			return ChainRecord{}, coverage.newError()
 		}
@@ -238,7 +238,7 @@ func (s *Store) ReadChainRecord(height uint64) (ChainRecord, error) {
 	})
 }
 
-func (s *Store) readHeldChainRecord(height uint64) (ChainRecord, error) {
+func (s *ledgerReader) readHeldChainRecord(height uint64) (ChainRecord, error) {
 	entry, err := s.readHeightEntry(height)
 	if err != nil {
 		return ChainRecord{}, err

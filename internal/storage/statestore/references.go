@@ -15,7 +15,7 @@ import (
 var ErrReindexing = memberhistory.ErrReindexing
 
 // loadReferences returns the result of Config.NewReferences, with an Extract that applies ExtractVersion3 where that is due.
-func (s *Store) loadReferences() (memberhistory.References, error) {
+func (s *finalState) loadReferences() (memberhistory.References, error) {
 	if s.config.NewReferences == nil {
 		return memberhistory.References{}, nil
 	}
@@ -33,7 +33,7 @@ func (s *Store) loadReferences() (memberhistory.References, error) {
 }
 
 // findMemoKeyListing returns the position from which the ledger lists key for the member, or math.MaxUint64.
-func (s *Store) findMemoKeyListing(key protocol.PublicKey) uint64 {
+func (s *finalState) findMemoKeyListing(key protocol.PublicKey) uint64 {
 	isListed := func(configuration *protocol.Configuration) bool {
 		return int(s.config.Self) < len(configuration.Members) && slices.Contains(configuration.Members[s.config.Self].Keys.Memo, key)
 	}
@@ -49,11 +49,11 @@ func (s *Store) findMemoKeyListing(key protocol.PublicKey) uint64 {
 }
 
 // CheckReferences is that of memberhistory.History.
-func (s *Store) CheckReferences() error { return s.history.CheckReferences() }
+func (s *finalState) CheckReferences() error { return s.history.CheckReferences() }
 
 // MayPredateVersion4 reports whether an operation that executed in slot can have been signed before the activation
 // of protocol version 4. The result for a committed slot never changes.
-func (s *Store) MayPredateVersion4(slot protocol.Slot) bool {
+func (s *finalState) MayPredateVersion4(slot protocol.Slot) bool {
 	if s.config.Network.Configuration.IsVersion4() {
 		return false
 	}
@@ -62,13 +62,13 @@ func (s *Store) MayPredateVersion4(slot protocol.Slot) bool {
 }
 
 // GetLastVersion3Block returns the chain block that activated protocol version 4, or zero if none did.
-func (s *Store) GetLastVersion3Block() protocol.Reference {
+func (s *finalState) GetLastVersion3Block() protocol.Reference {
 	checkpoint := s.GetLastVersion3Checkpoint()
 	return protocol.Reference{Slot: checkpoint.Slot, Block: checkpoint.Block}
 }
 
 // GetLastVersion3Checkpoint returns the checkpoint of GetLastVersion3Block, or zero.
-func (s *Store) GetLastVersion3Checkpoint() protocol.Checkpoint {
+func (s *finalState) GetLastVersion3Checkpoint() protocol.Checkpoint {
 	transitions := s.GetTransitions()
 	index := sort.Search(len(transitions), func(index int) bool { return transitions[index].Configuration.IsVersion4() })
 	if index == len(transitions) || s.config.Network.Configuration.IsVersion4() {
@@ -78,6 +78,6 @@ func (s *Store) GetLastVersion3Checkpoint() protocol.Checkpoint {
 }
 
 // IterateCandidates is that of memberhistory.History, for the member's own entries up to head. It ignores gaps.
-func (s *Store) IterateCandidates(head Head, references ...string) iter.Seq2[ledger.Entry, error] {
+func (s *finalState) IterateCandidates(head Head, references ...string) iter.Seq2[ledger.Entry, error] {
 	return s.history.IterateCandidates(references, head.Checkpoint.LedgerSize)
 }

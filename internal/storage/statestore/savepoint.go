@@ -80,12 +80,12 @@ func (h *savepointHead) getLedgerSize() uint64 {
 
 // getSavepointInterval keeps the log to replay below half of the image's size, and below an eighth of a large image. Writing images
 // thus costs a bounded amount per transfer, and a restart a constant per account.
-func (s *Store) getSavepointInterval() (sizeBytes int) {
+func (s *committer) getSavepointInterval() (sizeBytes int) {
 	imageSizeBytes := s.accounts.GetMemoryBytes() + s.GetHead().Records.CountRecords()*typicalRecordSizeBytes
 	return max(s.limits.minSavepointIntervalBytes, min(imageSizeBytes/2, max(largeReplaySizeBytes, imageSizeBytes/8)))
 }
 
-func (s *Store) startSavepointIfDue() {
+func (s *committer) startSavepointIfDue() {
 	isDue := s.bytesSinceLastSavepoint >= s.getSavepointInterval() || s.isSavepointRequested.Load()
 	if !isDue || !s.isWritingSavepoint.CompareAndSwap(false, true) {
 		return
@@ -103,7 +103,7 @@ func (s *Store) startSavepointIfDue() {
 
 // WriteRequestedSavepoint writes the savepoint for which Prune waits, if any. Call it only before the first Commit,
 // which would otherwise start that savepoint.
-func (s *Store) WriteRequestedSavepoint() error {
+func (s *committer) WriteRequestedSavepoint() error {
 	if !s.isSavepointRequested.Load() {
 		return nil
 	}
@@ -111,7 +111,7 @@ func (s *Store) WriteRequestedSavepoint() error {
 	return s.writeSavepoint(s.head.Load())
 }
 
-func (s *Store) writeSavepoint(head *headState) error {
+func (s *committer) writeSavepoint(head *headState) error {
 	if err := errors.Join(s.ids.Flush(), s.history.Sync(), s.heights.Sync(), s.merkleNodes.Sync()); err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (s *Store) writeSavepoint(head *headState) error {
 }
 
 // replaceSavepoint writes the first frame of a savepoint, and writeImage the others.
-func (s *Store) replaceSavepoint(head *headState, coverage *Coverage, writeImage func(io.Writer) error) error {
+func (s *committer) replaceSavepoint(head *headState, coverage *Coverage, writeImage func(io.Writer) error) error {
 	if err := s.syncDecisionIndex(head.Summary); err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (s *Store) replaceSavepoint(head *headState, coverage *Coverage, writeImage
 
 // readSavepoint loads the account table, adds the stored epochs to the Network and returns the
 // savepoint's head, without its references. The table is consistent after a replay to imageHeight.
-func (s *Store) readSavepoint() (head *headState, imageHeight uint64, err error) {
+func (s *committer) readSavepoint() (head *headState, imageHeight uint64, err error) {
 	file, err := s.config.FS.Open(s.getPath(savepointFileName))
 	if err != nil {
 		return nil, 0, err
@@ -174,7 +174,7 @@ func (s *Store) readSavepoint() (head *headState, imageHeight uint64, err error)
 
 // readImageTrailer returns the image height, and compares the loaded table with its digest. An installed snapshot and a
 // savepoint from before disk format 3 have no digest.
-func (s *Store) readImageTrailer(reader *codec.Reader) (imageHeight uint64) {
+func (s *committer) readImageTrailer(reader *codec.Reader) (imageHeight uint64) {
 	if imageHeight = reader.ReadUint("image height"); reader.HasMore() {
 		if expected, actual := reader.ReadUint("account digest"), s.accounts.ComputeDigest(); actual != expected {
 			reader.Fail("%w: the accounts have the digest %016x, expected %016x", ErrCorrupt, actual, expected)
@@ -183,7 +183,7 @@ func (s *Store) readImageTrailer(reader *codec.Reader) (imageHeight uint64) {
 	return imageHeight
 }
 
-func (s *Store) readSavepointHead(input io.Reader) (*headState, error) {
+func (s *committer) readSavepointHead(input io.Reader) (*headState, error) {
 	stored, err := durablefile.DecodeFrame(input, readSavepointHead)
 	if err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func ListProofNodes(entries []ledger.Entry, ledgerSize uint64) (nodes []ledger.M
 
 // StageEntries verifies page, whose entries must be in the part of a gap that bounds names, and stores them with their proofs.
 // It returns how many were new. certificate is that of a head of this store. Only the goroutine of FillGap may call it.
-func (s *Store) StageEntries(page MemberPage, bounds Gap, certificate *protocol.Certificate) (addedCount int64, _ error) {
+func (s *repairer) StageEntries(page MemberPage, bounds Gap, certificate *protocol.Certificate) (addedCount int64, _ error) {
 	if err := s.checkOwnEntries(page.Entries, bounds); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalidPage, err)
 	}
@@ -81,7 +81,7 @@ func countEntriesBefore(entries []ledger.Entry, position uint64) (count int) {
 	return count
 }
 
-func (s *Store) checkOwnEntries(entries []ledger.Entry, bounds Gap) error {
+func (s *repairer) checkOwnEntries(entries []ledger.Entry, bounds Gap) error {
 	for _, entry := range entries {
 		if entry.Position < bounds.FirstPosition || entry.Position >= bounds.EndPosition {
 			return fmt.Errorf("an entry has position %d, expected one from %d to %d", entry.Position, bounds.FirstPosition, bounds.EndPosition-1)
@@ -98,7 +98,7 @@ func (s *Store) checkOwnEntries(entries []ledger.Entry, bounds Gap) error {
 }
 
 // CountStagedEntries returns the number of staged entries in [first, end).
-func (s *Store) CountStagedEntries(first, end uint64) (count uint64, _ error) {
+func (s *repairer) CountStagedEntries(first, end uint64) (count uint64, _ error) {
 	err := s.archive.scanNumberKeys(stagedKeyPrefix, first, end, func(_, _ []byte) error {
 		count++
 		return nil
@@ -108,7 +108,7 @@ func (s *Store) CountStagedEntries(first, end uint64) (count uint64, _ error) {
 
 // AdoptStagedEntries durably closes the gaps of group with their staged entries, latest first. It does nothing unless those
 // are complete. It can return ErrNeedsReopen. Only the goroutine of FillGap may call it.
-func (s *Store) AdoptStagedEntries(ctx context.Context, group CountedGaps) error {
+func (s *repairer) AdoptStagedEntries(ctx context.Context, group CountedGaps) error {
 	if group.MissingCount != 0 {
 		return nil
 	}
@@ -132,7 +132,7 @@ func (s *Store) AdoptStagedEntries(ctx context.Context, group CountedGaps) error
 	return nil
 }
 
-func (s *Store) adoptPage(covered memberhistory.Range, entries []ledger.Entry) error {
+func (s *repairer) adoptPage(covered memberhistory.Range, entries []ledger.Entry) error {
 	// This makes the proofs durable too, so that every entry of the member history has one after a crash.
 	if err := s.archive.writeBatch(pebble.Sync, func(batch *pebbledb.Batch) (err error) {
 		for _, entry := range slices.Backward(entries) {
@@ -151,7 +151,7 @@ func (s *Store) adoptPage(covered memberhistory.Range, entries []ledger.Entry) e
 }
 
 // readLastStagedEntries returns the last page of the staged entries in [first, end), and whether it has all of them.
-func (s *Store) readLastStagedEntries(first, end uint64) (entries []ledger.Entry, isFirstPage bool, _ error) {
+func (s *repairer) readLastStagedEntries(first, end uint64) (entries []ledger.Entry, isFirstPage bool, _ error) {
 	err := s.archive.useIterator(getNumberKey(stagedKeyPrefix, first), getNumberKey(stagedKeyPrefix, end), func(iterator *pebbledb.Iterator) error {
 		sizeBytes := 0
 		for iterator.Last(); iterator.Valid() && sizeBytes <= s.limits.adoptedPageSizeBytes; iterator.Prev() {
@@ -169,7 +169,7 @@ func (s *Store) readLastStagedEntries(first, end uint64) (entries []ledger.Entry
 }
 
 // DiscardStagedEntries frees the staged entries in [first, end).
-func (s *Store) DiscardStagedEntries(first, end uint64) error {
+func (s *repairer) DiscardStagedEntries(first, end uint64) error {
 	return s.archive.writeBatch(pebble.NoSync, func(batch *pebbledb.Batch) error {
 		return batch.DeleteRange(getNumberKey(stagedKeyPrefix, first), getNumberKey(stagedKeyPrefix, end), nil)
 	})

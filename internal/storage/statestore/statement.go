@@ -46,17 +46,17 @@ type StatementPage struct {
 // ReadMemberEntries returns up to limit entries, from position from on, in which Self is the member
 // or the creditor. It covers every commit that was visible when it was called, except for the gaps
 // that FindCoveredEnd reports.
-func (s *Store) ReadMemberEntries(from uint64, limit int) ([]ledger.Entry, error) {
+func (s *memberReader) ReadMemberEntries(from uint64, limit int) ([]ledger.Entry, error) {
 	return s.history.ReadEntries(from, s.GetHead().Checkpoint.LedgerSize, limit)
 }
 
 // ReadMemberEntriesIn is ReadMemberEntries for the positions in [first, end), which are committed.
-func (s *Store) ReadMemberEntriesIn(first, end uint64, limit int) ([]ledger.Entry, error) {
+func (s *memberReader) ReadMemberEntriesIn(first, end uint64, limit int) ([]ledger.Entry, error) {
 	return s.history.ReadEntries(first, end, limit)
 }
 
 // ReadStatement returns one page of a statement, ErrUnknownAccount, or a PrunedError if the range has a gap.
-func (s *Store) ReadStatement(query StatementQuery) (StatementPage, error) {
+func (s *memberReader) ReadStatement(query StatementQuery) (StatementPage, error) {
 	account, isFound, head, err := s.ReadAccount(s.config.Self, query.Account)
 	if err != nil {
 		return StatementPage{}, err

@@ -25,7 +25,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/accounttable"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/arrayfile"
-	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/idindex"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
@@ -91,35 +90,44 @@ type headState struct {
 }
 
 // Store is the final state. It is safe for concurrent use and implements ledger.FinalState.
+//
+// It only opens and closes its parts, each of which has one job. A part can use the parts that it embeds, and no other.
 type Store struct {
-	config Config
-	limits limits
+	*finalState
+	*ledgerReader
+	*memberReader
+	*idResolver
+	*committer
+	*pruner
+	*repairer
+	*verifier
 
 	directoryLock io.Closer
-	log           *recordlog.Log
-	accounts      *accounttable.Table
-	ids           *idindex.Index
-	heights       *arrayfile.File
-	merkleNodes   *arrayfile.File
-	history       *memberhistory.History
-	blocks        *blockCache
-	leaves        leafCache
-	metrics       *metrics
-	archive       archive
-	decisions     archive
+}
 
-	coverage          atomic.Pointer[Coverage]
-	coverageMutex     sync.Mutex // Serializes updateCoverage.
-	disputedRanges    atomic.Pointer[[]Gap]
-	correctedEnd      atomic.Uint64 // No entry from this position on has a corrected slot.
+// ledgerReader serves the held entries of all members, with their chain blocks and proofs.
+type ledgerReader struct {
+	*finalState
+	blocks *blockCache
+	leaves leafCache
+}
+
+// memberReader serves the member's own accounts, listings and statements.
+type memberReader struct {
+	*ledgerReader
 	cachedGapBalances atomic.Pointer[gapBalances]
 	openingBalances   atomic.Pointer[map[string]uint64] // The result of readOwnOpeningBalances, or nil until it is needed.
-	captures          chan *Capture
-	isCapturing       atomic.Bool
+}
 
-	head atomic.Pointer[headState]
-	// applyMutex is held while accounts and IDs are ahead of head.
-	applyMutex sync.RWMutex
+// idResolver states what the ledger holds about an ID.
+type idResolver struct{ *ledgerReader }
+
+// committer extends the ledger, and writes savepoints and captures for snapshots.
+type committer struct {
+	*ledgerReader
+	metrics     *metrics
+	captures    chan *Capture
+	isCapturing atomic.Bool
 
 	commitMutex             sync.Mutex
 	recordBuffer            []byte
@@ -127,93 +135,42 @@ type Store struct {
 	isWritingSavepoint      atomic.Bool
 	isSavepointRequested    atomic.Bool
 	savepointHeight         atomic.Uint64
+}
 
-	// ctx ends at Close or at the first failed write, which is then its cause.
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	background sync.WaitGroup
+// pruner changes which ranges of the ledger are held: it deletes old ones, and installs snapshots.
+type pruner struct {
+	*ledgerReader
+	*memberReader
+	*committer
+}
+
+// repairer fills the gaps in the member's history, and corrects its slots.
+type repairer struct{ *pruner }
+
+// verifier checks a store from an unauthenticated backup.
+type verifier struct{ *memberReader }
+
+func newStore(config Config, limits limits) *Store {
+	state := &finalState{config: config, limits: limits}
+	state.archive.store, state.archive.directoryName = state, archiveDirectory
+	state.decisions.store, state.decisions.directoryName = state, decisionDirectory
+	state.coverage.Store(&Coverage{})
+	state.ctx, state.cancel = context.WithCancelCause(context.Background())
+	reader := &ledgerReader{finalState: state, blocks: newBlockCache(config.Blocks)}
+	reader.leaves.readers = make(chan struct{}, maxLeafReaderCount)
+	store := &Store{
+		finalState: state, ledgerReader: reader, memberReader: &memberReader{ledgerReader: reader}, idResolver: &idResolver{reader},
+		committer: &committer{ledgerReader: reader, metrics: newMetrics(reader), captures: make(chan *Capture, 1)},
+	}
+	store.pruner = &pruner{reader, store.memberReader, store.committer}
+	store.repairer, store.verifier = &repairer{store.pruner}, &verifier{store.memberReader}
+	return store
 }
 
 var (
 	_ ledger.FinalState = (*Store)(nil)
 	_ ledger.Prefetcher = (*Store)(nil)
 )
-
-// GetSelf returns the member whose history the store holds.
-func (s *Store) GetSelf() protocol.MemberIndex { return s.config.Self }
-
-// GetHead returns the latest committed chain block.
-func (s *Store) GetHead() Head { return s.head.Load().Head }
-
-// GetTransitions returns one transition per finished epoch. The caller must not modify them.
-func (s *Store) GetTransitions() []Transition { return s.head.Load().transitions }
-
-// GetEpochEndSlot returns the slot of the last checkpoint of an epoch that has ended.
-func (s *Store) GetEpochEndSlot(number uint32) protocol.Slot {
-	return s.GetTransitions()[number].Certificate.Checkpoint.Slot
-}
-
-// GetAccount implements ledger.FinalState. During a commit it returns the old or the new value.
-func (s *Store) GetAccount(member protocol.MemberIndex, name []byte) (ledger.Account, bool) {
-	account, isFound := s.accounts.Get(member, name)
-	runtime.KeepAlive(s)
-	return account, isFound
-}
-
-// PrefetchOperations implements ledger.Prefetcher.
-func (s *Store) PrefetchOperations(operations []*protocol.Operation) {
-	s.accounts.Prefetch(operations)
-	keys := make([]protocol.OperationKey, 0, ledger.PrefetchWindowSize)
-	for _, operation := range operations {
-		keys = append(keys, operation.GetKey())
-	}
-	s.ids.Prefetch(keys)
-	runtime.KeepAlive(s)
-}
-
-// ReadAccount returns an account as of the returned head. After an error, which is a memory error, every Commit fails.
-func (s *Store) ReadAccount(member protocol.MemberIndex, name []byte) (ledger.Account, bool, Head, error) {
-	s.applyMutex.RLock()
-	defer s.applyMutex.RUnlock()
-	account, isFound, err := s.accounts.GetVerified(member, name)
-	return account, isFound, s.GetHead(), s.stopOnError(err)
-}
-
-// FindConsumption implements ledger.FinalState. It may omit a consumption that is older than the
-// duplicate window of the head.
-func (s *Store) FindConsumption(key protocol.OperationKey) (ledger.Consumption, bool, error) {
-	return s.ids.FindInWindow(key)
-}
-
-// waitForAppliedHead returns the head once it includes everything that the account table and the ID
-// index held at the call.
-func (s *Store) waitForAppliedHead() Head {
-	s.applyMutex.RLock()
-	defer s.applyMutex.RUnlock()
-	return s.GetHead()
-}
-
-// WaitForCommit returns once the head's height exceeds afterHeight.
-func (s *Store) WaitForCommit(ctx context.Context, afterHeight uint64) error {
-	for head := s.head.Load(); head.Height <= afterHeight; head = s.head.Load() {
-		select {
-		case <-head.superseded:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.ctx.Done():
-			return context.Cause(s.ctx)
-		}
-	}
-	return nil
-}
-
-// stopOnError returns err, and makes it the result of every later Commit unless it is nil.
-func (s *Store) stopOnError(err error) error {
-	if err != nil {
-		s.cancel(err)
-	}
-	return err
-}
 
 // Close stops the background work and closes the files. It writes no savepoint, so every start takes
 // the recovery path. Account look-ups cannot report an error, so they keep working: the table is
@@ -245,7 +202,7 @@ func (s *Store) Close() error {
 		errs = append(errs, s.log.Close())
 	}
 	if s.accounts != nil {
-		runtime.AddCleanup(s, (*accounttable.Table).Release, s.accounts)
+		runtime.AddCleanup(s.finalState, (*accounttable.Table).Release, s.accounts)
 	}
 	errs = append(errs, s.directoryLock.Close())
 	s.directoryLock = nil

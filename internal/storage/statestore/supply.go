@@ -10,7 +10,7 @@ import (
 // checkSupply returns ErrCorrupt unless each currency's balances and open reservations add up to its supply. A
 // certificate covers only the balances that its blocks changed, and the savepoint's checksums only what reached the
 // file. Nothing may commit meanwhile.
-func (s *Store) checkSupply() error {
+func (s *finalState) checkSupply() error {
 	head, sums := s.GetHead(), s.accounts.SumBalances()
 	for creditor := range head.Configuration.Members {
 		for reservation := range head.Records.IterateReservations(protocol.MemberIndex(creditor), 0) {

@@ -24,7 +24,7 @@ func (c *Coverage) GetFirstKnownID() (uint64, protocol.Slot) {
 }
 
 // markPrunedIDsUnverified durably excludes the positions below the base from the look-ups in the current ID index.
-func (s *Store) markPrunedIDsUnverified() error {
+func (s *finalState) markPrunedIDsUnverified() error {
 	coverage := s.GetCoverage()
 	content := appendUints(nil, coverage.snapshotHeight, coverage.FirstPosition, uint64(coverage.BaseSlot+1))
 	if err := durablefile.ReplaceFrame(s.config.FS, s.getPath(unverifiedIDsFileName), content); err != nil {
@@ -34,7 +34,7 @@ func (s *Store) markPrunedIDsUnverified() error {
 }
 
 // loadUnverifiedIDs ignores the file once a later snapshot has replaced the ID index.
-func (s *Store) loadUnverifiedIDs() error {
+func (s *finalState) loadUnverifiedIDs() error {
 	var snapshotHeight uint64
 	unverified, err := durablefile.DecodeFile(s.config.FS, s.getPath(unverifiedIDsFileName), func(reader *codec.Reader) unverifiedIDs {
 		snapshotHeight = reader.ReadUint("snapshot height")

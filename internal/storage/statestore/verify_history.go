@@ -23,7 +23,7 @@ import (
 const verifiedPageEntryCount = 8192
 
 // verifyHistory checks the entries and statements that the store serves, once its head is verified.
-func (s *Store) verifyHistory(ctx context.Context) error {
+func (s *verifier) verifyHistory(ctx context.Context) error {
 	coverage := s.GetCoverage()
 	for _, earlier := range coverage.earlierRanges {
 		if err := errors.Join(s.verifyFinalization(earlier.head.Certificate), s.verifyHeldRange(ctx, earlier.Coverage, earlier.head.Checkpoint)); err != nil {
@@ -41,7 +41,7 @@ func (s *Store) verifyHistory(ctx context.Context) error {
 
 // verifyHeldRange checks that the entries after the base of coverage give the log root of end, and that the member
 // history has exactly the member's part of them.
-func (s *Store) verifyHeldRange(ctx context.Context, coverage *Coverage, end protocol.Checkpoint) error {
+func (s *verifier) verifyHeldRange(ctx context.Context, coverage *Coverage, end protocol.Checkpoint) error {
 	log, err := (&compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}).NewRange(0, coverage.FirstPosition, convertToSlices(coverage.frontier))
 	for err == nil && log.End() < end.LedgerSize {
 		err = errors.Join(ctx.Err(), s.appendVerifiedPage(log))
@@ -56,7 +56,7 @@ func (s *Store) verifyHeldRange(ctx context.Context, coverage *Coverage, end pro
 	return err
 }
 
-func (s *Store) appendVerifiedPage(log *compact.Range) error {
+func (s *verifier) appendVerifiedPage(log *compact.Range) error {
 	first, format := log.End(), s.GetLogFormat()
 	entries, err := s.ReadEntries(first, verifiedPageEntryCount)
 	for _, entry := range entries {
@@ -78,7 +78,7 @@ func (s *Store) appendVerifiedPage(log *compact.Range) error {
 }
 
 // verifyConsumption checks that the ID index has entry, if that follows the base.
-func (s *Store) verifyConsumption(entry ledger.Entry) error {
+func (s *verifier) verifyConsumption(entry ledger.Entry) error {
 	if entry.Position < s.GetCoverage().FirstPosition {
 		return nil
 	}
@@ -96,7 +96,7 @@ func newVerifierGroup(ctx context.Context) (*errgroup.Group, context.Context) {
 }
 
 // verifyOwnEntries checks the indexes of each entry in the member history, and the proof of each pruned one.
-func (s *Store) verifyOwnEntries(ctx context.Context) error {
+func (s *verifier) verifyOwnEntries(ctx context.Context) error {
 	group, groupContext := newVerifierGroup(ctx)
 	for from := uint64(0); groupContext.Err() == nil; {
 		entries, err := s.ReadMemberEntries(from, verifiedPageEntryCount)
@@ -114,7 +114,7 @@ func (s *Store) verifyOwnEntries(ctx context.Context) error {
 	return errors.Join(group.Wait(), ctx.Err())
 }
 
-func (s *Store) verifyOwnPage(entries []ledger.Entry) (err error) {
+func (s *verifier) verifyOwnPage(entries []ledger.Entry) (err error) {
 	var certified protocol.Checkpoint
 	for _, entry := range entries {
 		if entry.Position < s.GetCoverage().FirstPosition {
@@ -128,7 +128,7 @@ func (s *Store) verifyOwnPage(entries []ledger.Entry) (err error) {
 }
 
 // verifyInclusion returns the checkpoint that proves a pruned entry. It checks no signature if that equals certified.
-func (s *Store) verifyInclusion(entry ledger.Entry, certified protocol.Checkpoint) (protocol.Checkpoint, error) {
+func (s *verifier) verifyInclusion(entry ledger.Entry, certified protocol.Checkpoint) (protocol.Checkpoint, error) {
 	path, certificate, err := s.archive.proveInclusion(entry.Position)
 	if err == nil && certificate.Checkpoint != certified {
 		err = s.verifyFinalization(certificate)
@@ -148,7 +148,7 @@ func convertToSlices(hashes []protocol.Hash) (converted [][]byte) {
 }
 
 // verifyIndexes checks that a repeat finds the ID of entry, and that a reserved transfer has no other's decision.
-func (s *Store) verifyIndexes(entry ledger.Entry) error {
+func (s *verifier) verifyIndexes(entry ledger.Entry) error {
 	latest, isFound, err := s.FindEntry(entry.Operation.GetKey())
 	if err == nil && (!isFound || latest.Position < entry.Position) {
 		return fmt.Errorf("the ID index lacks %s", entry.Operation.ID)
@@ -170,7 +170,7 @@ func (s *Store) verifyIndexes(entry ledger.Entry) error {
 }
 
 // verifyStatements checks that the postings of each own account lead from its opening balance to its balance.
-func (s *Store) verifyStatements(ctx context.Context) error {
+func (s *verifier) verifyStatements(ctx context.Context) error {
 	openingBalances, err := s.readOwnOpeningBalances()
 	if err != nil {
 		return err
@@ -185,7 +185,7 @@ func (s *Store) verifyStatements(ctx context.Context) error {
 	return errors.Join(group.Wait(), ctx.Err())
 }
 
-func (s *Store) verifyStatement(account ledger.AccountChange, balance uint64) error {
+func (s *verifier) verifyStatement(account ledger.AccountChange, balance uint64) error {
 	from, end := uint64(0), s.GetHead().Checkpoint.LedgerSize
 	checkBalance := func(actual, position uint64) error {
 		hasGap := slices.ContainsFunc(s.GetCoverage().Gaps, func(gap Gap) bool { return gap.FirstPosition < position && from < gap.EndPosition })

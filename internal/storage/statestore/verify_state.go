@@ -20,7 +20,7 @@ const (
 
 // VerifyContent checks a store of unknown origin, whose epochs the caller has verified. reference has a trusted
 // earlier state, and is moved to the same head. Nothing else may use either. See journal/backup-verification.md.
-func (s *Store) VerifyContent(ctx context.Context, reference *Store) error {
+func (s *verifier) VerifyContent(ctx context.Context, reference *Store) error {
 	if err := s.replayInto(ctx, reference); err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func (s *Store) VerifyContent(ctx context.Context, reference *Store) error {
 }
 
 // replayInto executes the chain blocks after the head of reference, and commits them there.
-func (s *Store) replayInto(ctx context.Context, reference *Store) error {
+func (s *verifier) replayInto(ctx context.Context, reference *Store) error {
 	parent, headHeight, bodyBytes := reference.GetHead().Summary, s.GetHead().Height, 0
 	executor := ledger.NewExecutor(reference.config.Network, reference, parent)
 	for parent.Height < headHeight && ctx.Err() == nil {
@@ -61,7 +61,7 @@ func (s *Store) replayInto(ctx context.Context, reference *Store) error {
 	return ctx.Err()
 }
 
-func (s *Store) executeRecord(executor *ledger.Executor, parent *ledger.Summary, record *ChainRecord) (_ *ledger.Summary, err error) {
+func (s *verifier) executeRecord(executor *ledger.Executor, parent *ledger.Summary, record *ChainRecord) (_ *ledger.Summary, err error) {
 	blocks := make([]*protocol.Block, len(record.Blocks))
 	for index, hash := range record.Blocks {
 		blocks[index], err = s.config.Blocks.ReadBlock(hash)
@@ -82,14 +82,14 @@ func (s *Store) executeRecord(executor *ledger.Executor, parent *ledger.Summary,
 	return diff.Summary, nil
 }
 
-func (s *Store) verifyFinalization(certificate *protocol.Certificate) error {
+func (s *verifier) verifyFinalization(certificate *protocol.Certificate) error {
 	if certificate == nil || certificate.Kind != protocol.VoteFinalize {
 		return errors.New("the finalize certificate is missing")
 	}
 	return s.config.Network.Verify(certificate)
 }
 
-func (s *Store) compareState(reference *Store) error {
+func (s *verifier) compareState(reference *Store) error {
 	head := reference.GetHead()
 	if !bytes.Equal(hashSummary(s.GetHead().Summary), hashSummary(head.Summary)) {
 		return fmt.Errorf("the totals, proposals or keyed state at height %d differ from those that the blocks give", head.Height)
@@ -107,7 +107,7 @@ func (s *Store) compareState(reference *Store) error {
 
 // findFirstDifferingAccount returns the first account of reference, by member and name, that differs in s. The
 // table's own order is random.
-func (s *Store) findFirstDifferingAccount(reference *Store) (first ledger.AccountChange, isFound bool) {
+func (s *verifier) findFirstDifferingAccount(reference *Store) (first ledger.AccountChange, isFound bool) {
 	for expected := range reference.accounts.IterateAccounts() {
 		if actual, _ := s.GetAccount(expected.Member, expected.Name); actual == expected.Account {
 			continue
