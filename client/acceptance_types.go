@@ -20,29 +20,29 @@ type AccountPolicyRequest struct {
 
 // AcceptanceRequest settles a reserved transfer, as its creditor.
 type AcceptanceRequest struct {
-	ID             string    `json:"id" format:"uuid"`
-	OriginalDebtor string    `json:"original_debtor"`
-	OriginalID     string    `json:"original_id" format:"uuid"`
-	ExpiresAt      time.Time `json:"expires_at,omitzero"`
+	ID             string    `json:"id" proto:"1" format:"uuid"`
+	OriginalDebtor string    `json:"original_debtor" proto:"2"`
+	OriginalID     string    `json:"original_id" proto:"3" format:"uuid"`
+	ExpiresAt      time.Time `json:"expires_at,omitzero" proto:"4"`
 }
 
 // RefusalRequest releases a reserved transfer, or declines a recall, as the transfer's creditor.
 type RefusalRequest struct {
-	ID             string    `json:"id" format:"uuid"`
-	OriginalDebtor string    `json:"original_debtor"`
-	OriginalID     string    `json:"original_id" format:"uuid" doc:"The ID of a reserved transfer, or of a recall."`
-	Reason         string    `json:"reason" example:"AC04" doc:"An ISO 20022 code. Every member can read it."`
-	ExpiresAt      time.Time `json:"expires_at,omitzero"`
+	ID             string    `json:"id" proto:"1" format:"uuid"`
+	OriginalDebtor string    `json:"original_debtor" proto:"2"`
+	OriginalID     string    `json:"original_id" proto:"3" format:"uuid" doc:"The ID of a reserved transfer, or of a recall."`
+	Reason         string    `json:"reason" proto:"4" example:"AC04" doc:"An ISO 20022 code. Every member can read it."`
+	ExpiresAt      time.Time `json:"expires_at,omitzero" proto:"5"`
 }
 
 // BulkAcceptanceRequest holds up to MaxBulkTransferCount independent acceptances.
 type BulkAcceptanceRequest struct {
-	Acceptances []AcceptanceRequest `json:"acceptances" maxItems:"20000" nullable:"false"`
+	Acceptances []AcceptanceRequest `json:"acceptances" proto:"1" maxItems:"20000" nullable:"false"`
 }
 
 // BulkRefusalRequest holds up to MaxBulkTransferCount independent refusals.
 type BulkRefusalRequest struct {
-	Refusals []RefusalRequest `json:"refusals" maxItems:"20000" nullable:"false"`
+	Refusals []RefusalRequest `json:"refusals" proto:"1" maxItems:"20000" nullable:"false"`
 }
 
 // ReturnRequest pays back all or part of a final transfer, as its creditor.
@@ -69,16 +69,16 @@ type RecallRequest struct {
 
 // Details holds the fields of account policies, and those that link an operation to another.
 type Details struct {
-	Incoming         string    `json:"incoming,omitzero" doc:"The rule that an account_policy sets."`
-	TimeoutSeconds   int64     `json:"timeout_seconds,omitzero"`
-	OriginalDebtor   string    `json:"original_debtor,omitzero" doc:"With original_id, the transfer that this operation decides, returns or recalls."`
-	OriginalID       string    `json:"original_id,omitzero" format:"uuid"`
-	OriginalPosition *uint64   `json:"original_position,omitzero" nullable:"false"`
-	DecisionPosition *uint64   `json:"decision_position,omitzero" nullable:"false" doc:"The entry that settled or released this transfer, if it was reserved."`
-	DecisionTime     time.Time `json:"decision_time,omitzero" doc:"The ledger time of the entry at decision_position."`
-	RetryOf          *uint64   `json:"retry_of,omitzero" nullable:"false" doc:"The position of the rejection or expiry marker that this attempt follows."`
-	SettleBy         time.Time `json:"settle_by,omitzero" doc:"The last ledger time at which the transfer can credit its creditor."`
-	Label            string    `json:"label,omitzero"`
+	Incoming         string    `json:"incoming,omitzero" proto:"1" doc:"The rule that an account_policy sets."`
+	TimeoutSeconds   int64     `json:"timeout_seconds,omitzero" proto:"2"`
+	OriginalDebtor   string    `json:"original_debtor,omitzero" proto:"3" doc:"With original_id, the transfer that this operation decides, returns or recalls."`
+	OriginalID       string    `json:"original_id,omitzero" proto:"4" format:"uuid"`
+	OriginalPosition *uint64   `json:"original_position,omitzero" proto:"5" nullable:"false"`
+	DecisionPosition *uint64   `json:"decision_position,omitzero" proto:"6" nullable:"false" doc:"The entry that settled or released this transfer, if it was reserved."`
+	DecisionTime     time.Time `json:"decision_time,omitzero" proto:"7" doc:"The ledger time of the entry at decision_position."`
+	RetryOf          *uint64   `json:"retry_of,omitzero" proto:"8" nullable:"false" doc:"The position of the rejection or expiry marker that this attempt follows."`
+	SettleBy         time.Time `json:"settle_by,omitzero" proto:"9" doc:"The last ledger time at which the transfer can credit its creditor."`
+	Label            string    `json:"label,omitzero" proto:"10"`
 }
 
 // ReservationPage is a page of the transfers that await a decision of the node's member, oldest first.

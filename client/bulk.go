@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 )
 
 // errWaitRefused means that a node refused the repeat of an acknowledged item, which keeps its last known state.
@@ -25,7 +27,7 @@ func submitBulk[T any](ctx context.Context, c *Client, arrayName string, items [
 		for bulkIndex, index := range indexes {
 			bulk[bulkIndex] = items[index]
 		}
-		return c.postItems(ctx, c.newOperationRequest("/v1/"+arrayName+"/bulk", false, options), map[string][]T{arrayName: bulk}, len(indexes), nil)
+		return postBulk(ctx, c, arrayName, bulk, options)
 	}
 	isOversized := func(index int) bool {
 		body, err := encodeBody(&items[index])
@@ -49,11 +51,13 @@ func submitBulk[T any](ctx context.Context, c *Client, arrayName string, items [
 	return results, cmp.Or(c.submitInParts(ctx, results, indexes, options, send, isOversized), sendErr)
 }
 
-// refuseUnencodableItems gives each item without a JSON form an error as its result, and returns the indexes of the
+// refuseUnencodableItems gives each item without a JSON or protobuf form an error as its result, and returns the indexes of the
 // others that are unresolved.
 func refuseUnencodableItems[T any](items []T, results []Result, options Options) (indexes []int) {
 	for index := range items {
-		if _, err := encodeBody(&items[index]); err != nil {
+		_, jsonErr := encodeBody(&items[index])
+		_, protobufErr := protobuf.AppendMessage(nil, &items[index])
+		if err := cmp.Or(jsonErr, protobufErr); err != nil {
 			results[index].Error = &Problem{Status: http.StatusUnprocessableEntity, Code: CodeInvalidField, Detail: err.Error()}
 		} else if result := results[index]; result.Error == nil && (result.Operation == nil || options.isWaiting(result.Status)) {
 			indexes = append(indexes, index)

@@ -16,10 +16,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 )
 
 const (
@@ -105,6 +108,7 @@ type Client struct {
 	trustsFailoverNodes bool
 	root                trustRoot
 	ledgerSize          ledgerSizeTracker
+	protobufURLs        sync.Map // The set of Endpoint.URL values that get protobuf bodies.
 }
 
 // New returns a client. It does not connect.
@@ -163,7 +167,8 @@ type request struct {
 	path          string
 	query         url.Values
 	body          []byte
-	contentType   string // Of body; JSON by default.
+	contentType   string            // Of body; JSON by default.
+	protobuf      *protobufExchange // Nil unless the route has protobuf as a second media type.
 	allowFailover bool
 	coalescer     *coalescer    // Nil unless the request may be merged with others.
 	waitTimeout   time.Duration // How long the node may hold the response.
@@ -308,6 +313,9 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
 	}
+	if request.protobuf != nil {
+		httpRequest.Header.Set("Accept", protobuf.MediaType+", */*")
+	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil || response.StatusCode/100 == 2 {
 		return response, err
@@ -351,7 +359,7 @@ func isRetryable(err error) bool {
 		// Absence and pending finality are valid results, which only a waiting caller asks for again.
 		return problem.IsRetryable && !IsAbsent(problem) && problem.Code != CodeNotFinal
 	}
-	return !isCertificateError(err)
+	return !isCertificateError(err) && !errors.Is(err, errEncoding)
 }
 
 // isTruncated reports whether err is that of decoding an incomplete body. Behind a proxy that uses HTTP/1.0, the

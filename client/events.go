@@ -1,8 +1,6 @@
 package client
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,9 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-
-	"github.com/go-json-experiment/json"
-	fastjson "github.com/goccy/go-json/v2"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/memberevent"
 )
@@ -31,9 +26,7 @@ const (
 	// failoverTurnDuration is how long a stream waits for one of several unverified nodes, whose heartbeats
 	// do not prove that it withholds no event.
 	failoverTurnDuration = 6 * time.Second
-	// maxEventSizeBytes is several times the largest event, which has the party data of a compressed memo.
-	maxEventSizeBytes = 4 << 20
-	eventsPath        = "/v1/events"
+	eventsPath           = "/v1/events"
 )
 
 // EventQuery selects an event stream.
@@ -236,7 +229,7 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 		verifier = &eventVerifier{client: s.client, endpoint: endpoint, member: s.query.Member, cursor: start}
 		values = url.Values{"cursor": {strconv.FormatUint(start.Position, 10)}, "member": {s.query.Member}}
 	}
-	response, err := s.client.openResponse(ctx, endpoint, request{path: eventsPath, query: values})
+	response, err := s.client.openResponse(ctx, endpoint, request{path: eventsPath, query: values, protobuf: &protobufExchange{}})
 	if err != nil {
 		return err
 	}
@@ -244,80 +237,71 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 	if idleTimer.Stop(); verifier != nil {
 		verifier.member = s.client.resolveMemberName(ctx, s.query.Member)
 	}
-	var event *Event
-	var decoded Event
+	body := timedReader{response.Body, idleTimer, monitor}
+	var readMessage messageReader
+	if isProtobuf(response) {
+		readMessage = newProtobufReader(body)
+	} else {
+		readMessage = newServerSentEventReader(body, verifier == nil)
+	}
 	var successor <-chan int
-	cursor := s.query.Cursor
-	scanner := bufio.NewScanner(timedReader{response.Body, idleTimer, monitor})
-	scanner.Buffer(make([]byte, bufio.MaxScanTokenSize), maxEventSizeBytes)
-	// The end of a broken connection is no line.
-	scanner.Split(func(data []byte, _ bool) (int, []byte, error) { return bufio.ScanLines(data, false) })
-	for scanner.Scan() {
-		switch field, value, _ := bytes.Cut(scanner.Bytes(), []byte(": ")); {
-		case string(field) == "id":
-			cursor = string(value)
-		case string(field) == "checkpoint":
-			heartbeat, err := decodeJSON[Heartbeat](value)
-			if err != nil {
-				return fmt.Errorf("%w after cursor %q: %w", errInvalidEvent, s.query.Cursor, err)
+	for {
+		message, err := readMessage()
+		switch {
+		case errors.Is(err, errInvalidEvent):
+			return fmt.Errorf("after cursor %q: %w", s.query.Cursor, err)
+		case errors.Is(err, io.EOF):
+			err = io.ErrUnexpectedEOF
+			fallthrough
+		case err != nil:
+			return fmt.Errorf("read events from %s: %w", endpoint.URL, cmp.Or(context.Cause(ctx), err))
+		}
+		if isContinued, err := s.processMessage(ctx, message, monitor, verifier); !isContinued {
+			return err
+		}
+		if endpointIndex != 0 && s.isOwnNodeBack() {
+			return errFailoverEnded
+		}
+		if verifier != nil && monitor.readDuration >= failoverTurnDuration {
+			if successor == nil {
+				successor = s.client.findResponsiveSuccessor(ctx, endpointIndex)
 			}
-			if err := monitor.recordHeartbeat(heartbeat, len(s.tentative) > 0); err != nil {
-				return err
-			}
-		case string(field) == "data":
-			event, decoded = &decoded, Event{}
-			if err := decodeEvent(value, event, verifier == nil); err != nil {
-				return fmt.Errorf("%w after cursor %q: %w", errInvalidEvent, s.query.Cursor, err)
-			}
-		case len(scanner.Bytes()) == 0: // Only a complete message advances the cursor.
-			if verifier == nil {
-				s.client.refreshTrustRoot(ctx)
-			} else {
-				event, cursor, err = verifier.verifyMessage(ctx, event, s.query.Cursor)
-				if err != nil {
-					return err
-				}
-				if verifier.separateDebit != nil && !s.deliverEvent(*verifier.separateDebit) {
-					return nil
-				}
-			}
-			monitor.hasMessage, monitor.lastMessageAfter, s.hasConnected = true, monitor.readDuration, true
-			if event == nil && s.query.Cursor == CursorLatest && cursor != CursorLatest {
-				event = &Event{Event: EventStart, Cursor: cursor}
-			}
-			if event != nil && !s.deliverEvent(*event) {
-				return nil
-			}
-			if event != nil || cursor != s.query.Cursor { // A heartbeat before each failure must not allow endless attempts.
-				s.recordProgress()
-			}
-			event, s.query.Cursor = nil, cursor
-			if endpointIndex != 0 && s.isOwnNodeBack() {
-				return errFailoverEnded
-			}
-			if verifier != nil && monitor.readDuration >= failoverTurnDuration {
-				if successor == nil {
-					successor = s.client.findResponsiveSuccessor(ctx, endpointIndex)
-				}
-				if len(successor) > 0 {
-					s.endpointIndex = <-successor
-					return errFailoverTurnEnded
-				}
+			if len(successor) > 0 {
+				s.endpointIndex = <-successor
+				return errFailoverTurnEnded
 			}
 		}
 	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("%w after cursor %q: a line exceeds %d bytes", errInvalidEvent, s.query.Cursor, maxEventSizeBytes)
-	}
-	return fmt.Errorf("read events from %s: %w", endpoint.URL, cmp.Or(context.Cause(ctx), scanner.Err(), io.ErrUnexpectedEOF))
 }
 
-// decodeEvent keeps the data of other members' nodes from the faster decoder, which uses package unsafe.
-func decodeEvent(data []byte, event *Event, isTrusted bool) error {
-	if isTrusted {
-		return fastjson.Unmarshal(data, event)
+// processMessage delivers the event of message and advances the cursor. verifier is nil for a trusted node.
+func (s *eventStream) processMessage(ctx context.Context, message EventMessage, monitor *heartbeatMonitor, verifier *eventVerifier) (isContinued bool, err error) {
+	if message.Checkpoint != nil {
+		if err := monitor.recordHeartbeat(*message.Checkpoint, len(s.tentative) > 0); err != nil {
+			return false, err
+		}
 	}
-	return json.Unmarshal(data, event)
+	event, cursor := message.Event, cmp.Or(message.Cursor, s.query.Cursor)
+	if verifier == nil {
+		s.client.refreshTrustRoot(ctx)
+	} else {
+		event, cursor, err = verifier.verifyMessage(ctx, event, s.query.Cursor)
+		if err != nil || (verifier.separateDebit != nil && !s.deliverEvent(*verifier.separateDebit)) {
+			return false, err
+		}
+	}
+	monitor.hasMessage, monitor.lastMessageAfter, s.hasConnected = true, monitor.readDuration, true
+	if event == nil && s.query.Cursor == CursorLatest && cursor != CursorLatest {
+		event = &Event{Event: EventStart, Cursor: cursor}
+	}
+	if event != nil && !s.deliverEvent(*event) {
+		return false, nil
+	}
+	if event != nil || cursor != s.query.Cursor { // A heartbeat before each failure must not allow endless attempts.
+		s.recordProgress()
+	}
+	s.query.Cursor = cursor
+	return true, nil
 }
 
 // timedReader runs idleTimer and the monitor's clock only during a read, so that the consumer's time does not count as the node's.

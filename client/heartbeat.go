@@ -16,8 +16,8 @@ const (
 // Heartbeat is the field "checkpoint" of an event stream's heartbeat.
 type Heartbeat struct {
 	// Time is the ledger time of the node's latest checkpoint.
-	Time      time.Time `json:"time"`
-	IsCurrent bool      `json:"is_current"`
+	Time      time.Time `json:"time" proto:"1"`
+	IsCurrent bool      `json:"is_current" proto:"2"`
 }
 
 var errStaleNode = errors.New("the node's checkpoint has stopped advancing")

@@ -7,8 +7,8 @@ import (
 
 // HistoryStart is the start of a range of the ledger.
 type HistoryStart struct {
-	Position uint64    `json:"position" doc:"Valid as the from of the ledger, and as the cursor of events and statements."`
-	Time     time.Time `json:"time" doc:"Valid as the from of a statement."`
+	Position uint64    `json:"position" proto:"1" doc:"Valid as the from of the ledger, and as the cursor of events and statements."`
+	Time     time.Time `json:"time" proto:"2" doc:"Valid as the from of a statement."`
 }
 
 // HistoryGap is a range of the ledger, without To.

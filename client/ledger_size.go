@@ -59,6 +59,9 @@ func (t *ledgerSizeTracker) recordResponse(response any) {
 
 // sendRequest is sendHTTPRequest, except that a node refuses a read unless it has every entry that the client has seen.
 func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
+	if request.protobuf != nil && request.body != nil {
+		return c.sendProtobufRequest(ctx, endpoint, request)
+	}
 	size := c.ledgerSize.size.Load()
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(request.path, prefix) }
 	// The receipt of a position never changes.

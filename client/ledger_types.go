@@ -4,14 +4,14 @@ import "time"
 
 // Checkpoint identifies a final prefix of the ledger. Hashes are hexadecimal.
 type Checkpoint struct {
-	LedgerSize uint64    `json:"ledger_size"`
-	LogRoot    string    `json:"log_root" doc:"The RFC 6962 root of the first ledger_size entries."`
-	Time       time.Time `json:"time" doc:"The ledger time."`
-	Block      string    `json:"block"`
-	Slot       uint64    `json:"slot"`
-	Height     uint64    `json:"height" doc:"The number of selected-chain blocks since genesis."`
-	Epoch      uint32    `json:"epoch" doc:"The epoch in force after this checkpoint."`
-	IsCurrent  bool      `json:"is_current" doc:"False while the node is syncing or stalled, or if the checkpoint is over 12 s old: other nodes may hold later checkpoints."`
+	LedgerSize uint64    `json:"ledger_size" proto:"1"`
+	LogRoot    string    `json:"log_root" proto:"2" doc:"The RFC 6962 root of the first ledger_size entries."`
+	Time       time.Time `json:"time" proto:"3" doc:"The ledger time."`
+	Block      string    `json:"block" proto:"4"`
+	Slot       uint64    `json:"slot" proto:"5"`
+	Height     uint64    `json:"height" proto:"6" doc:"The number of selected-chain blocks since genesis."`
+	Epoch      uint32    `json:"epoch" proto:"7" doc:"The epoch in force after this checkpoint."`
+	IsCurrent  bool      `json:"is_current" proto:"8" doc:"False while the node is syncing or stalled, or if the checkpoint is over 12 s old: other nodes may hold later checkpoints."`
 }
 
 // Entry is a final operation with the inputs of its Merkle leaf.
@@ -117,7 +117,7 @@ const (
 
 // Event is the data of one server-sent event.
 type Event struct {
-	Event  EventType `json:"event" enum:"credit,debit,debit_and_credit,applied,reservation,rejection,expiry,tentative,reversal"`
-	Cursor string    `json:"cursor" doc:"Resumes the stream after this event."`
-	Operation
+	Event     EventType `json:"event" proto:"1" enum:"credit,debit,debit_and_credit,applied,reservation,rejection,expiry,tentative,reversal"`
+	Cursor    string    `json:"cursor" proto:"2" doc:"Resumes the stream after this event."`
+	Operation `proto:"3"`
 }

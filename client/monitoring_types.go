@@ -35,8 +35,8 @@ type UnvotedProposal struct {
 
 // Timeline holds the times, by its clock, at which the node that accepted an operation observed each stage.
 type Timeline struct {
-	AcceptedAt time.Time `json:"accepted_at"`
-	SentAt     time.Time `json:"sent_at,omitzero" doc:"When it first left for a producer."`
-	IncludedAt time.Time `json:"included_at,omitzero" doc:"When the first block with it arrived."`
-	FinalAt    time.Time `json:"final_at,omitzero" doc:"When its position became final."`
+	AcceptedAt time.Time `json:"accepted_at" proto:"1"`
+	SentAt     time.Time `json:"sent_at,omitzero" proto:"2" doc:"When it first left for a producer."`
+	IncludedAt time.Time `json:"included_at,omitzero" proto:"3" doc:"When the first block with it arrived."`
+	FinalAt    time.Time `json:"final_at,omitzero" proto:"4" doc:"When its position became final."`
 }

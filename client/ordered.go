@@ -14,7 +14,7 @@ func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []Transfe
 		end := min(len(transfers), start+maxItemCount)
 		options.Wait, options.SkipDecisions = end < len(transfers), true
 		err := c.repeatWholeRequest(ctx, results[start:end], options, func([]int) ([]Result, error) {
-			return c.postItems(ctx, c.newOperationRequest("/v1/transfers/bulk", false, options), BulkRequest{Transfers: transfers[start:end]}, end-start, nil)
+			return postBulk(ctx, c, "transfers", transfers[start:end], options)
 		})
 		switch {
 		case HasCode(err, CodeRequestTooLarge) && end-start > 1:

@@ -141,7 +141,7 @@ func (c *Client) SignCounterLeg(ctx context.Context, offer ExchangeOffer) (Count
 	return postJSON[CounterLeg](ctx, c, "/v1/exchanges/counter-legs", &offer)
 }
 
-// errEncoding means that a request has no JSON form, as with text that is not UTF-8. Nothing was sent.
+// errEncoding means that a request has no encoding, as with text that is not UTF-8. Nothing was sent.
 var errEncoding = errors.New("encode request")
 
 func encodeBody(value any) ([]byte, error) {
@@ -199,8 +199,12 @@ func (c *Client) postItems(ctx context.Context, request request, body any, itemC
 	if request.body, err = encodeBody(body); err != nil {
 		return nil, err
 	}
+	return c.fetchResults(ctx, request, itemCount, verify, decodeJSON[Results])
+}
+
+func (c *Client) fetchResults(ctx context.Context, request request, itemCount int, verify verifier[Results], decode func([]byte) (Results, error)) ([]Result, error) {
 	request.isInDoubt = new(bool)
-	response, err := fetchResponse(ctx, c, request, decodeJSON[Results], verify)
+	response, err := fetchResponse(ctx, c, request, decode, verify)
 	if err != nil {
 		return nil, err
 	}

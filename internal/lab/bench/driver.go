@@ -207,7 +207,7 @@ func (d *driver) postTransfers(ctx context.Context, target *node, indexes []uint
 		for itemIndex, index := range indexes {
 			bulk.Transfers[itemIndex] = buildTransferRequest(load, &load.Requests[index])
 		}
-		isSent, err = target.postJSON(ctx, "/v1/transfers/bulk"+query, bulk, &response)
+		isSent, err = target.postBulk(ctx, "/v1/transfers/bulk"+query, &bulk, &response)
 	}
 	isEmpty := func(result client.Result) bool { return result.Operation == nil && result.Error == nil }
 	if err == nil && (len(response.Results) != len(indexes) || slices.ContainsFunc(response.Results, isEmpty)) {

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -17,6 +18,7 @@ import (
 	fastjson "github.com/goccy/go-json/v2"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 )
 
 const (
@@ -40,6 +42,8 @@ type node struct {
 	// These describe the latest status request.
 	isReachable, isReady atomic.Bool
 	ledgerSize           atomic.Uint64
+	// acceptsProtobuf is set while the node responds to bulk requests in protobuf, which release 0.3.0 lacks.
+	acceptsProtobuf atomic.Bool
 	// prunedRanges belongs to the reader of the node's events until it stops.
 	prunedRanges []prunedRange
 	// The node's sampler owns the other fields until it stops.
@@ -72,16 +76,14 @@ func newNode(index int, endpoint client.Endpoint, tlsConfig *tls.Config) (*node,
 	return &node{Client: apiClient, index: index, endpoint: endpoint, httpClient: httpClient}, err
 }
 
-func (n *node) openResponse(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+func (n *node) openResponse(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, n.endpoint.URL+path, body)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+n.endpoint.Token)
 	request.Header.Set(client.ExplicitChecksHeader, "true")
-	if body != nil {
-		request.Header.Set("Content-Type", "application/json")
-	}
+	maps.Copy(request.Header, header)
 	return n.httpClient.Do(request)
 }
 
@@ -94,10 +96,31 @@ func (n *node) postJSON(ctx context.Context, path string, body, result any) (isS
 	if err != nil {
 		return false, err
 	}
+	return n.postBody(ctx, path, http.Header{"Content-Type": {"application/json"}}, encoded, result)
+}
+
+// postBulk is postJSON with the media types that the Go client selects.
+func (n *node) postBulk(ctx context.Context, path string, bulk *client.BulkRequest, result *client.Results) (isSent bool, err error) {
+	var encoded []byte
+	header := http.Header{"Content-Type": {protobuf.MediaType}, "Accept": {protobuf.MediaType + ", */*"}}
+	if n.acceptsProtobuf.Load() {
+		encoded, err = protobuf.AppendMessage(nil, bulk)
+	} else {
+		header.Set("Content-Type", "application/json")
+		encoded, err = json.Marshal(bulk)
+	}
+	if err != nil {
+		return false, err
+	}
+	return n.postBody(ctx, path, header, encoded, result)
+}
+
+func (n *node) postBody(ctx context.Context, path string, header http.Header, encoded []byte, result any) (isSent bool, _ error) {
 	var isConnected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
-	response, err := n.openResponse(ctx, http.MethodPost, path, bytes.NewReader(encoded))
+	response, err := n.openResponse(ctx, http.MethodPost, path, header, bytes.NewReader(encoded))
 	if err != nil {
+		n.acceptsProtobuf.Store(false)
 		return isConnected.Load(), err
 	}
 	defer response.Body.Close()
@@ -106,6 +129,10 @@ func (n *node) postJSON(ctx context.Context, path string, body, result any) (isS
 	buffer.Reset()
 	if _, err := buffer.ReadFrom(response.Body); err != nil {
 		return true, err
+	}
+	if response.Header.Get("Content-Type") == protobuf.MediaType {
+		n.acceptsProtobuf.Store(true)
+		return true, protobuf.DecodeResponse(buffer.Bytes(), result)
 	}
 	if response.StatusCode/100 == 2 {
 		return true, fastjson.Unmarshal(buffer.Bytes(), result)

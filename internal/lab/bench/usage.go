@@ -46,7 +46,7 @@ type memorySample struct {
 func (n *node) scrapeMetrics(ctx context.Context, now time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	response, err := n.openResponse(ctx, http.MethodGet, "/metrics", nil)
+	response, err := n.openResponse(ctx, http.MethodGet, "/metrics", nil, nil)
 	if err != nil {
 		return
 	}

@@ -5,10 +5,10 @@ const maxOriginBytes = 64
 
 // DuplicateCheck asks the member's node to refuse a transfer that equals a recent payment of another origin.
 type DuplicateCheck struct {
-	Origin              string  `json:"origin,omitzero" doc:"Up to 64 bytes that name the file from which the ID was derived. Omit it if the row states its own ID. Other members can confirm a guess."`
-	AllowsEqualPayments bool    `json:"allow_equal_payments,omitzero" doc:"States that the transfer is a new payment even if an equal one was paid. Later transfers are still compared with it."`
-	SincePosition       *uint64 `json:"since_position,omitzero" nullable:"false" doc:"Equal payments from this ledger position on count at any age."`
-	EarlierID           string  `json:"earlier_id,omitzero" format:"uuid" doc:"An equal row of the same file that was paid without an origin. Such payments up to that one do not count."`
+	Origin              string  `json:"origin,omitzero" proto:"1" doc:"Up to 64 bytes that name the file from which the ID was derived. Omit it if the row states its own ID. Other members can confirm a guess."`
+	AllowsEqualPayments bool    `json:"allow_equal_payments,omitzero" proto:"2" doc:"States that the transfer is a new payment even if an equal one was paid. Later transfers are still compared with it."`
+	SincePosition       *uint64 `json:"since_position,omitzero" proto:"3" nullable:"false" doc:"Equal payments from this ledger position on count at any age."`
+	EarlierID           string  `json:"earlier_id,omitzero" proto:"4" format:"uuid" doc:"An equal row of the same file that was paid without an origin. Such payments up to that one do not count."`
 }
 
 func (p *parser) checkDuplicateCheck(check *DuplicateCheck, isTransfer bool) {

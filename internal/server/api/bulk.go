@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"slices"
 
@@ -67,7 +66,7 @@ func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request 
 // serveBulk responds with all results at once, in the order of the items.
 func (s *server) serveBulk(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
 	bulk.sealedMemos = nil // Only serveConcurrently uses them.
-	return s.writeResults(request.Context(), writer, s.submitBulk(request, bulk), bulk.options, bulk.readiness)
+	return s.writeResults(writer, request, s.submitBulk(request, bulk), bulk.options, bulk.readiness)
 }
 
 // addItem adds the result of a builder.
@@ -161,7 +160,7 @@ func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) 
 	options.omitMemos = options.omitMemos || !submission.HasAuthorityAt(s.Store.GetHead().Configuration, batch, s.GetTime().UnixMilli())
 	refusal := cmp.Or(readiness.refusal, operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), s.checkBatchDeadlines(batch), s.tryGovernanceAction(batch))
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginBatchSubmission(request, batch, options, refusal))
-	return s.writeResults(request.Context(), writer, results, options, readiness)
+	return s.writeResults(writer, request, results, options, readiness)
 }
 
 func checkUnusedExtensions(batch *protocol.Batch) error {
@@ -176,12 +175,12 @@ func checkUnusedExtensions(batch *protocol.Batch) error {
 
 // writeResults responds with one problem if every item was refused retryably, so that generic HTTP
 // clients back off.
-func (s *server) writeResults(ctx context.Context, writer http.ResponseWriter, results []outbox.Result, options responseOptions, readiness readiness) error {
+func (s *server) writeResults(writer http.ResponseWriter, request *http.Request, results []outbox.Result, options responseOptions, readiness readiness) error {
 	var refusal *client.Problem
 	refusedCount := 0
 	for index := range results {
 		if results[index].Err == nil {
-			s.waitForDecision(ctx, results[index].State, options)
+			s.waitForDecision(request.Context(), results[index].State, options)
 			continue
 		}
 		problem := s.convertToProblem(readiness.replaceStaleError(results[index].Err))
@@ -195,25 +194,18 @@ func (s *server) writeResults(ctx context.Context, writer http.ResponseWriter, r
 		}
 		setRetryAfter(writer, refusal)
 	}
-	stream := newResponseStream(writer, jsonContentType)
+	stream := newNegotiatedStream(writer, request, jsonContentType)
 	defer stream.finishResponse()
-	stream.WriteString(`{"results":[`)
 	var operation client.Operation
-	for index := 0; index < len(results) && stream.err == nil; index++ {
-		result := &results[index]
-		if result.Err == nil {
-			operation, result.Err = s.describeCurrentState(result.State, options.omitMemos)
+	stream.appendResults(len(results), func(index int) client.Result {
+		err := results[index].Err
+		if err == nil {
+			operation, err = s.describeCurrentState(results[index].State, options.omitMemos)
 		}
-		if index > 0 {
-			stream.WriteByte(',')
+		if err != nil {
+			return client.Result{Error: s.recordProblem(err)}
 		}
-		if result.Err != nil {
-			stream.appendJSON(&client.Result{Error: s.recordProblem(result.Err)})
-		} else {
-			stream.appendOperation(&operation)
-		}
-		stream.writeChunkIfFull()
-	}
-	stream.WriteString("]}\n")
+		return client.Result{Operation: &operation}
+	})
 	return nil
 }

@@ -31,9 +31,11 @@ func (f bulkFormat[T]) listRoutes(s *server, idSuffix string, request any) []rou
 	return []route{
 		{id: "submit" + idSuffix, method: http.MethodPost, path: "/v1/" + f.arrayName + "/bulk",
 			summary: "Submit up to 20,000 " + f.arrayName + ", which execute in their order",
-			handle:  f.newHandler(s, s.serveBulk), parameters: append(slices.Clip(responseParameters), afterParameter), request: request, response: client.Results{}},
+			handle:  f.newHandler(s, s.serveBulk), parameters: append(slices.Clip(responseParameters), afterParameter), request: request, response: client.Results{},
+			hasProtobufRequest: true, protobufResponse: client.Results{}},
 		{id: "submitConcurrent" + idSuffix, method: http.MethodPost, path: "/v1/" + f.arrayName + "/concurrent",
 			summary: "Submit unordered " + f.arrayName + ", and stream each result when it is ready",
-			handle:  f.newHandler(s, s.serveConcurrently), parameters: responseParameters, request: request, lineData: client.IndexedResult{}},
+			handle:  f.newHandler(s, s.serveConcurrently), parameters: responseParameters, request: request, lineData: client.IndexedResult{},
+			hasProtobufRequest: true, protobufResponse: IndexedResults{}},
 	}
 }

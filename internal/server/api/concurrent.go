@@ -13,7 +13,7 @@ var jsonLinesContentType = []string{"application/x-ndjson"}
 // result is sent as soon as that request would have its response.
 func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
 	writer.Header().Set("X-Accel-Buffering", "no")
-	stream := newResponseStream(writer, jsonLinesContentType)
+	stream := newNegotiatedStream(writer, request, jsonLinesContentType)
 	defer stream.finishResponse()
 	var transfer client.Operation
 	writeResult := func(itemIndex int, result outbox.Result) {
@@ -21,11 +21,10 @@ func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Req
 			transfer, result.Err = s.describeSubmittedState(result.State, bulk.getSealedMemo(itemIndex), bulk.options.omitMemos)
 		}
 		if result.Err != nil {
-			stream.appendJSON(&client.IndexedResult{Index: itemIndex, Error: s.recordProblem(bulk.readiness.replaceStaleError(result.Err))})
+			stream.appendIndexedResult(client.IndexedResult{Index: itemIndex, Error: s.recordProblem(bulk.readiness.replaceStaleError(result.Err))})
 		} else {
-			stream.appendIndexedResult(itemIndex, &transfer)
+			stream.appendIndexedResult(client.IndexedResult{Index: itemIndex, Transfer: &transfer})
 		}
-		stream.WriteByte('\n')
 		stream.writeChunkIfFull()
 	}
 	itemIndexes := make([]int, 0, len(bulk.operations))

@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 )
 
@@ -83,6 +84,9 @@ func describeDecodingError(err error) *client.Problem {
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return newRefusal(http.StatusRequestTimeout, client.CodeRequestTimeout, "the body did not arrive within %s, or paused for %s", httpserver.ReadTimeout, bodyIdleTimeout)
+	}
+	if defect, isProtobuf := errors.AsType[*protobuf.Error](err); isProtobuf {
+		return describeProtobufError(defect)
 	}
 	if syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
 		problem := newProblem(http.StatusBadRequest, client.CodeMalformedRequest, "invalid JSON at byte %d: %v", syntactic.ByteOffset, syntactic.Err)
@@ -152,7 +156,7 @@ func (r *itemReader) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// decodeBulk streams an object whose only field is the array arrayName, and calls visit with each item or its error.
+// decodeBulk streams the list arrayName in the media type of request, and calls visit with each item or its error.
 func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayName string, visit func(*T, error)) error {
 	if request.ContentLength > maxBulkBodyBytes {
 		return describeDecodingError(&http.MaxBytesError{Limit: maxBulkBodyBytes})
@@ -161,7 +165,21 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 	buffered.Reset(http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes))
 	defer bulkReaderPool.Put(buffered)
 	defer buffered.Reset(nil)
-	reader := &itemReader{Reader: buffered}
+	if listsProtobuf(request, "Content-Type") {
+		return decodeProtobufItems(buffered, arrayName, visit)
+	}
+	return decodeJSONItems(buffered, arrayName, visit)
+}
+
+func newItemCountProblem(arrayName string) *client.Problem {
+	problem := newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "%s: more than %d items", arrayName, client.MaxBulkTransferCount)
+	problem.Field = arrayName
+	return withReason("AM18", problem)
+}
+
+// decodeJSONItems reads an object whose only field is the array arrayName.
+func decodeJSONItems[T any](body io.Reader, arrayName string, visit func(*T, error)) error {
+	reader := &itemReader{Reader: body}
 	decoder := bulkDecoderPool.Get().(*jsontext.Decoder)
 	defer bulkDecoderPool.Put(decoder)
 	// The outer decoder is lenient so that these two errors fail only their item.
@@ -176,9 +194,7 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 			return describeDecodingError(err)
 		}
 		if itemCount == client.MaxBulkTransferCount {
-			problem := newProblem(http.StatusRequestEntityTooLarge, client.CodeRequestTooLarge, "%s: more than %d items", arrayName, client.MaxBulkTransferCount)
-			problem.Field = arrayName
-			return withReason("AM18", problem)
+			return newItemCountProblem(arrayName)
 		}
 		reader.itemSizeBytes, decoded = 0, zero
 		err = decodeObject(item, &decoded)

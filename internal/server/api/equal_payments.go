@@ -149,7 +149,7 @@ func (s *server) addEvictedTotal(proof *client.OriginalProof, basis ledger.Entry
 
 func (s *server) newEqualPaymentsRoute() route {
 	return route{id: "findEqualPayments", method: http.MethodPost, path: "/v1/transfers/equal", handle: s.findEqualPayments,
-		summary: "List the transfers that their duplicate check would refuse, and send none", request: client.BulkRequest{}, response: client.EqualPaymentList{}}
+		summary: "List the transfers that their duplicate check would refuse, and send none", request: client.BulkRequest{}, hasProtobufRequest: true, response: client.EqualPaymentList{}}
 }
 
 // findEqualPayments needs the scope submit, because it can confirm a guessed memo as a submission can.

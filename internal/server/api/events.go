@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -48,6 +47,8 @@ type eventStream struct {
 	reachedHeadAt time.Time
 	// announced is the unfinalized chain whose entries were sent as tentative events.
 	announced []*ledger.Diff
+	// event is reused, because the protobuf encoder would move each one to the heap.
+	event client.Event
 }
 
 func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
@@ -94,7 +95,7 @@ func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	}
 	writer.Header().Set("X-Accel-Buffering", "no") // By default, nginx holds events until its buffer is full.
 	writer.Header().Set("Cache-Control", "no-store")
-	stream.output = newResponseStream(writer, eventContentType)
+	stream.output = newNegotiatedStream(writer, request, eventContentType)
 	defer stream.output.finishResponse()
 	ctx, release := newRevocableContext(request)
 	defer release()
@@ -106,9 +107,7 @@ func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request)
 
 func (e *eventStream) sendUntilDone(ctx context.Context) error {
 	if e.startsAtLatest {
-		// Some clients record an ID only from a message with data, and would reconnect to a later "latest".
-		// Without the optional space after "data:", the Go client of release 0.1.0 does not take this for an operation.
-		fmt.Fprintf(e.output, "id: %[1]s\nevent: start\ndata:{\"event\":\"start\",\"cursor\":\"%[1]s\"}\n\n", e.cursor)
+		e.output.appendStartEvent(e.cursor.String())
 	}
 	if e.cursor.Position+readChunkSize >= e.Store.GetHead().Checkpoint.LedgerSize {
 		e.reachedHeadAt = time.Now()
@@ -144,13 +143,10 @@ func (e *eventStream) sendUntilDone(ctx context.Context) error {
 	return nil
 }
 
-// sendHeartbeat puts the checkpoint in a field of its own, which clients that expect only operations ignore.
 func (e *eventStream) sendHeartbeat() {
 	isCurrent := e.isCurrent()
 	checkpoint := e.describeCheckpoint(e.Store.GetHead(), isCurrent)
-	e.output.WriteString(": heartbeat\nid: " + e.cursor.String() + "\ncheckpoint: ")
-	e.output.appendJSON(&client.Heartbeat{Time: checkpoint.Time, IsCurrent: checkpoint.IsCurrent})
-	e.output.WriteString("\n\n")
+	e.output.appendHeartbeat(e.cursor.String(), &client.Heartbeat{Time: checkpoint.Time, IsCurrent: checkpoint.IsCurrent})
 	e.output.flushOutput()
 }
 
@@ -311,7 +307,7 @@ func (e *eventStream) appendEntryEvents(entry ledger.Entry) error {
 // appendEntriesInParallel is appendEntries with a second goroutine for the second half.
 func (e *eventStream) appendEntriesInParallel(entries []ledger.Entry) (int, error) {
 	second, middleIndex, secondCount := *e, len(entries)/2, 0
-	second.output = &responseStream{Buffer: acquireBuffer()}
+	second.output = &responseStream{Buffer: acquireBuffer(), isProtobuf: e.output.isProtobuf}
 	defer releaseBuffer(second.output.Buffer)
 	var group sync.WaitGroup
 	var secondErr error
@@ -331,14 +327,12 @@ func (e *eventStream) appendEvent(eventType client.EventType, state outbox.State
 	if err != nil {
 		return err
 	}
-	cursor := e.cursor.String()
 	// The consumer of another member's stream expects that member's memos, so their absence must show too.
 	if operation := state.Operation; !e.omitMemos && operation.Member != e.Self && operation.GetCounterparty() != e.Self && e.mayHaveMemo(state) {
 		description.IsMemoUnreadable = true
 	}
-	e.output.appendStrings("id: ", cursor, "\nevent: ", string(eventType), "\ndata: ")
-	e.output.appendEvent(eventType, cursor, &description)
-	e.output.WriteString("\n\n")
+	e.event = client.Event{Event: eventType, Cursor: e.cursor.String(), Operation: description}
+	e.output.appendEvent(&e.event)
 	return nil
 }
 

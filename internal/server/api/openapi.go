@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 )
 
 const (
@@ -123,6 +124,11 @@ func relaxSchema(registry huma.Registry, schema *huma.Schema, received map[strin
 	return relaxed
 }
 
+func describeProtobufBody(message any) *huma.MediaType {
+	description := "The message lindqvist.v1." + reflect.TypeOf(message).Name() + " of " + protobufSchemaPath + "."
+	return &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString, Format: "binary", Description: description}}
+}
+
 func describeRoute(registry huma.Registry, route route) *huma.Operation {
 	describeContent := func(mediaType string, example any) map[string]*huma.MediaType {
 		return map[string]*huma.MediaType{mediaType: {Schema: registry.Schema(reflect.TypeOf(example), true, "")}}
@@ -156,6 +162,12 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: describeContent("application/json", route.request)}
 	} else if route.method == http.MethodPost && len(route.otherMediaTypes) > 0 {
 		operation.RequestBody = &huma.RequestBody{Required: true, Content: content}
+	}
+	if route.hasProtobufRequest {
+		operation.RequestBody.Content[protobuf.MediaType] = describeProtobufBody(route.request)
+	}
+	if route.protobufResponse != nil {
+		operation.Responses["200"].Content[protobuf.MediaType] = describeProtobufBody(route.protobufResponse)
 	}
 	if strings.HasPrefix(route.path, "/v1") {
 		operation.Security = []map[string][]string{{securitySchemeName: {string(route.scope)}}}

@@ -74,20 +74,3 @@ func (s *responseStream) appendOperation(operation *client.Operation) {
 		s.Write(encoded)
 	}
 }
-
-// appendEvent is appendJSON for a client.Event. Neither eventType nor cursor may need escaping.
-func (s *responseStream) appendEvent(eventType client.EventType, cursor string, operation *client.Operation) {
-	s.appendStrings(`{"event":"`, string(eventType), `","cursor":"`, cursor, `"`)
-	braceOffset := s.Len()
-	s.appendOperation(operation)
-	if s.err == nil {
-		s.Bytes()[braceOffset] = ',' // The operation is embedded.
-	}
-}
-
-// appendIndexedResult is appendJSON for a client.IndexedResult without an error.
-func (s *responseStream) appendIndexedResult(index int, transfer *client.Operation) {
-	s.appendStrings(`{"index":`, strconv.Itoa(index), `,"transfer":`)
-	s.appendOperation(transfer)
-	s.WriteByte('}')
-}

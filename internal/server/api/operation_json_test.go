@@ -49,10 +49,14 @@ func TestOperationEncodersEqualTheLibrary(t *testing.T) {
 			setRandomValue(random, reflect.ValueOf(&operation).Elem().FieldByIndex(fields[random.IntN(len(fields))].Index))
 		}
 		expected, actual := &responseStream{Buffer: &bytes.Buffer{}}, &responseStream{Buffer: &bytes.Buffer{}}
-		expected.appendJSON(&client.Event{Event: client.EventCredit, Cursor: "1-2-ab", Operation: operation})
-		expected.appendJSON(&client.IndexedResult{Index: index, Transfer: &operation})
-		actual.appendEvent(client.EventCredit, "1-2-ab", &operation)
-		actual.appendIndexedResult(index, &operation)
+		event, result := client.Event{Event: client.EventCredit, Cursor: "1-2-ab", Operation: operation}, client.IndexedResult{Index: index, Transfer: &operation}
+		expected.WriteString("id: 1-2-ab\nevent: credit\ndata: ")
+		expected.appendJSON(&event)
+		expected.WriteString("\n\n")
+		expected.appendJSON(&result)
+		expected.WriteString("\n")
+		actual.appendEvent(&event)
+		actual.appendIndexedResult(result)
 		require.NoError(t, actual.err)
 		require.Equal(t, expected.String(), actual.String())
 	}

@@ -83,6 +83,7 @@ type responseStream struct {
 	err    error
 	// hasUnflushedOutput is set while net/http may buffer the end of a chunk.
 	hasUnflushedOutput bool
+	isProtobuf         bool
 }
 
 func newResponseStream(writer http.ResponseWriter, contentType []string) *responseStream {

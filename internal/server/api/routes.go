@@ -26,7 +26,10 @@ type route struct {
 	refusesHead bool
 	// request, response, eventData and lineData are zero values of the JSON types, or nil.
 	request, response, eventData, lineData any
-	otherMediaTypes                        []string // Of the responses that are not JSON.
+	// hasProtobufRequest means that request has a protobuf form. protobufResponse is the zero value of that of the response, or nil.
+	hasProtobufRequest bool
+	protobufResponse   any
+	otherMediaTypes    []string // Of the responses that are not JSON.
 }
 
 type queryParameter struct{ name, schemaType, description string }
@@ -70,7 +73,7 @@ func (s *server) listSubmissionRoutes() []route {
 		newSubmissionRoute("submitTransfer", "/v1/transfers", "Pay from an account of this node's member",
 			s.submitTransfer, client.TransferRequest{}, client.Operation{}),
 		{id: "submitBatch", method: http.MethodPost, path: "/v1/batches", summary: "Submit a batch that any member signed",
-			handle: s.submitBatch, request: client.SignedBatch{}, response: client.Results{}, parameters: append([]queryParameter{
+			handle: s.submitBatch, request: client.SignedBatch{}, response: client.Results{}, protobufResponse: client.Results{}, parameters: append([]queryParameter{
 				{"not_sent_before", huma.TypeString, "Ignored. A node that lacks the member's older IDs takes the time from a UUID of version 7."},
 			}, responseParameters...)},
 		newSubmissionRoute("cancelOperation", "/v1/cancellations", "Make an ID of this node's member unpaid forever, unless it has an outcome already",
@@ -132,7 +135,7 @@ func (s *server) listLedgerRoutes() []route {
 			}},
 		{id: "streamEvents", method: http.MethodGet, path: "/v1/events", summary: "Stream a member's events as server-sent events",
 			requestHeaders: []headerField{{"Last-Event-ID", huma.TypeString, "The ID of the event after which the stream resumes."}},
-			handle:         s.streamEvents, class: classEvents, refusesHead: true, eventData: client.Event{}, parameters: []queryParameter{
+			handle:         s.streamEvents, class: classEvents, refusesHead: true, eventData: client.Event{}, protobufResponse: EventStream{}, parameters: []queryParameter{
 				{"cursor", huma.TypeString, "An event ID, or `latest`. The Last-Event-ID header overrides it. By default the stream starts at position 0."},
 				{"member", huma.TypeString, "This node's member by default."},
 				{"include_tentative", huma.TypeBoolean, "Adds tentative events and their reversals."}, omitMemosParameter,
@@ -146,6 +149,8 @@ func (s *server) listNodeRoutes() []route {
 		{id: "getPeers", method: http.MethodGet, path: "/v1/peers", summary: "List the peer connections", handle: s.getPeers, response: client.PeerList{}},
 		{id: "getNetwork", method: http.MethodGet, path: "/v1/network", summary: "Get the members, currencies and signing reference", handle: s.getNetwork, response: client.Network{}},
 		{id: "getGenesis", method: http.MethodGet, path: "/v1/genesis", summary: "Get the genesis file", handle: s.getGenesis, response: map[string]any{}},
+		{id: "getProtobufSchema", method: http.MethodGet, path: protobufSchemaPath, summary: "Get the .proto file of the protobuf bodies",
+			handle: getProtobufSchema, class: classHealth, otherMediaTypes: []string{"text/plain"}},
 		{id: "checkLiveness", method: http.MethodGet, path: "/healthz", summary: "Check that the process runs", handle: checkLiveness, class: classHealth, otherMediaTypes: []string{"text/plain"}},
 		{id: "checkReadiness", method: http.MethodGet, path: "/readyz", summary: "Check that the node is ready", handle: s.checkReadiness, class: classHealth, otherMediaTypes: []string{"text/plain"},
 			responseHeaders: []headerField{{client.CheckpointSlotHeader, huma.TypeInteger, "The slot of the node's last final checkpoint."}}},
