@@ -18,6 +18,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -68,7 +69,11 @@ func TestEachRequestOfAFileFollowsThePreviousOne(t *testing.T) {
 		if request.URL.Path == "/v1/transfers/bulk" {
 			body, err := io.ReadAll(request.Body)
 			var bulk client.BulkRequest
-			assert.NoError(t, cmp.Or(err, json.Unmarshal(body, &bulk)))
+			decode := json.Unmarshal
+			if request.Header.Get("Content-Type") == protobuf.MediaType {
+				decode = protobuf.DecodeRequest
+			}
+			assert.NoError(t, cmp.Or(err, decode(body, &bulk)))
 			assert.Equal(t, *lastID.Swap(&bulk.Transfers[len(bulk.Transfers)-1].ID), request.URL.Query().Get("after"))
 			request.Body = io.NopCloser(bytes.NewReader(body))
 			requestCount.Add(1)
