@@ -101,7 +101,7 @@ func TestProtobufAndJSONGiveEqualResultsAndEvents(t *testing.T) {
 
 func assertEqualEvents(t *testing.T, node *apitest.Node, eventCount int) {
 	openStream := func(mediaType string) *bufio.Reader {
-		request := must(http.NewRequestWithContext(t.Context(), "GET", node.URL+"/v1/events", nil))
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/v1/events", nil))
 		request.Header = http.Header{"Authorization": {"Bearer " + node.Token}, "Accept": {mediaType}}
 		response := must(http.DefaultClient.Do(request)) //nolint:bodyclose // The cleanup closes it.
 		t.Cleanup(func() { _ = response.Body.Close() })
