@@ -33,6 +33,8 @@ const (
 	maxProblemSizeBytes    = 64 << 10
 	// maxResponseSizeBytes holds the largest bulk response with every memo byte escaped.
 	maxResponseSizeBytes = 256 << 20
+	// maxPreallocatedSizeBytes bounds the memory that a Content-Length reserves before its bytes arrive.
+	maxPreallocatedSizeBytes = 8 << 20
 	// An HTTP/2 connection that is silent for pingInterval gets a ping, and is replaced unless that is
 	// acknowledged within pingTimeout. Otherwise every retry would reuse a dead connection.
 	pingInterval = 5 * time.Second
@@ -277,11 +279,11 @@ func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request reque
 		return nil, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponseSizeBytes))
-	if err != nil {
+	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxPreallocatedSizeBytes)+bytes.MinRead))
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, maxResponseSizeBytes)); err != nil {
 		return nil, fmt.Errorf("read the response of %s%s: %w", endpoint.URL, request.path, err)
 	}
-	return body, nil
+	return body.Bytes(), nil
 }
 
 // openResponse sends one request. A response other than 2xx becomes a *Problem.
@@ -317,8 +319,14 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 		httpRequest.Header.Set("Accept", protobuf.MediaType+", */*")
 	}
 	response, err := c.httpClient.Do(httpRequest)
-	if err != nil || response.StatusCode/100 == 2 {
-		return response, err
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 == 2 {
+		if request.protobuf != nil {
+			c.recordResponseType(endpoint, request.protobuf, response)
+		}
+		return response, nil
 	}
 	defer response.Body.Close()
 	return nil, readProblem(response)

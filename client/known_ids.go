@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/url"
 	"strings"
 )
@@ -11,11 +12,29 @@ const MaxIDListLength = 150
 
 // IDList holds IDs of the node's member.
 type IDList struct {
-	IDs []string `json:"ids" nullable:"false"`
+	IDs        []string    `json:"ids" proto:"1" nullable:"false"`
+	Operations []Operation `json:"operations,omitzero" proto:"2" nullable:"false" doc:"With include_operations=true: those of the IDs whose look-up succeeds, without payment and timeline."`
+}
+
+const includeOperationsParameter = "include_operations"
+
+func newKnownIDsRequest(ids []string) request {
+	return request{path: "/v1/transfers/known", query: url.Values{"ids": {strings.Join(ids, ",")}}}
 }
 
 // FilterKnownIDs returns ids without those for which a look-up at the member's own node gives CodeNotFound at a current checkpoint.
 func (c *Client) FilterKnownIDs(ctx context.Context, ids []string) ([]string, error) {
-	known, err := fetchJSON[IDList](ctx, c, request{path: "/v1/transfers/known", query: url.Values{"ids": {strings.Join(ids, ",")}}})
+	known, err := fetchJSON[IDList](ctx, c, newKnownIDsRequest(ids))
 	return known.IDs, err
+}
+
+// LookUpKnownIDs is FilterKnownIDs with the operations. Call GetTransfer for a returned ID that has none.
+func (c *Client) LookUpKnownIDs(ctx context.Context, ids []string) (IDList, error) {
+	request := newKnownIDsRequest(ids)
+	request.query.Set(includeOperationsParameter, "true")
+	known, err := fetchDocument[IDList](ctx, c, request)
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.Field == includeOperationsParameter {
+		return fetchJSON[IDList](ctx, c, newKnownIDsRequest(ids)) // Release 0.3.0 lacks the parameter.
+	}
+	return known, err
 }

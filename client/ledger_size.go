@@ -49,6 +49,10 @@ func (t *ledgerSizeTracker) recordResponse(response any) {
 		for _, result := range typed.Results {
 			t.recordOperation(result.Operation)
 		}
+	case *IDList:
+		for index := range typed.Operations {
+			t.recordOperation(&typed.Operations[index])
+		}
 	default:
 		if value := reflect.ValueOf(response).Elem(); value.Kind() == reflect.Struct && value.FieldByName("Checkpoint").IsValid() {
 			checkpoint, _ := reflect.TypeAssert[Checkpoint](value.FieldByName("Checkpoint"))

@@ -50,39 +50,39 @@ const (
 
 // StatementEntry is one debit or credit of an account.
 type StatementEntry struct {
-	Position            uint64    `json:"position"`
-	Time                time.Time `json:"time"`
-	Type                string    `json:"type"`
-	Debtor              string    `json:"debtor" doc:"The member that signed the operation. With id, it identifies the operation."`
-	ID                  string    `json:"id" format:"uuid"`
-	Direction           string    `json:"direction" enum:"debit,credit"`
-	Amount              string    `json:"amount"`
-	Balance             string    `json:"balance" doc:"The balance after this entry."`
-	Counterparty        string    `json:"counterparty,omitzero"`
-	CounterpartyAccount string    `json:"counterparty_account,omitzero"`
-	Memo                string    `json:"memo,omitzero"`
-	IsMemoUnreadable    bool      `json:"is_memo_unreadable,omitzero"`
-	OriginalDebtor      string    `json:"original_debtor,omitzero" doc:"With original_id, the transfer that the entry decides or returns."`
-	OriginalID          string    `json:"original_id,omitzero" format:"uuid"`
-	Reason              string    `json:"reason,omitzero" doc:"The ISO 20022 code of a refusal, a timeout or a return."`
-	IsReservation       bool      `json:"is_reservation,omitzero" doc:"The transfer needed acceptance. A refusal or a timeout credits it back in a later entry."`
+	Position            uint64    `json:"position" proto:"1"`
+	Time                time.Time `json:"time" proto:"2"`
+	Type                string    `json:"type" proto:"3"`
+	Debtor              string    `json:"debtor" proto:"4" doc:"The member that signed the operation. With id, it identifies the operation."`
+	ID                  string    `json:"id" proto:"5" format:"uuid"`
+	Direction           string    `json:"direction" proto:"6" enum:"debit,credit"`
+	Amount              string    `json:"amount" proto:"7"`
+	Balance             string    `json:"balance" proto:"8" doc:"The balance after this entry."`
+	Counterparty        string    `json:"counterparty,omitzero" proto:"9"`
+	CounterpartyAccount string    `json:"counterparty_account,omitzero" proto:"10"`
+	Memo                string    `json:"memo,omitzero" proto:"11"`
+	IsMemoUnreadable    bool      `json:"is_memo_unreadable,omitzero" proto:"12"`
+	OriginalDebtor      string    `json:"original_debtor,omitzero" proto:"13" doc:"With original_id, the transfer that the entry decides or returns."`
+	OriginalID          string    `json:"original_id,omitzero" proto:"14" format:"uuid"`
+	Reason              string    `json:"reason,omitzero" proto:"15" doc:"The ISO 20022 code of a refusal, a timeout or a return."`
+	IsReservation       bool      `json:"is_reservation,omitzero" proto:"16" doc:"The transfer needed acceptance. A refusal or a timeout credits it back in a later entry."`
 }
 
 // Statement is one page of an account's history. OpeningBalance plus the page's credits minus its
 // debits equals ClosingBalance, which is the next page's OpeningBalance.
 type Statement struct {
-	Member           string           `json:"member"`
-	Account          string           `json:"account"`
-	Currency         string           `json:"currency"`
-	From             time.Time        `json:"from,omitzero"`
-	To               time.Time        `json:"to,omitzero"`
-	IsPeriodClosed   bool             `json:"is_period_closed" doc:"The checkpoint has reached the time to, so no entry can be added to the period."`
-	HasDisputedTimes bool             `json:"has_disputed_times,omitzero" doc:"The period overlaps backfilled history on whose times the holders disagreed, so an entry may belong to another period."`
-	OpeningBalance   string           `json:"opening_balance"`
-	ClosingBalance   string           `json:"closing_balance"`
-	Entries          []StatementEntry `json:"entries" nullable:"false"`
-	NextCursor       string           `json:"next_cursor,omitzero" doc:"Absent on the last page."`
-	Checkpoint       Checkpoint       `json:"checkpoint"`
+	Member           string           `json:"member" proto:"1"`
+	Account          string           `json:"account" proto:"2"`
+	Currency         string           `json:"currency" proto:"3"`
+	From             time.Time        `json:"from,omitzero" proto:"4"`
+	To               time.Time        `json:"to,omitzero" proto:"5"`
+	IsPeriodClosed   bool             `json:"is_period_closed" proto:"6" doc:"The checkpoint has reached the time to, so no entry can be added to the period."`
+	HasDisputedTimes bool             `json:"has_disputed_times,omitzero" proto:"7" doc:"The period overlaps backfilled history on whose times the holders disagreed, so an entry may belong to another period."`
+	OpeningBalance   string           `json:"opening_balance" proto:"8"`
+	ClosingBalance   string           `json:"closing_balance" proto:"9"`
+	Entries          []StatementEntry `json:"entries" proto:"10" nullable:"false"`
+	NextCursor       string           `json:"next_cursor,omitzero" proto:"11" doc:"Absent on the last page."`
+	Checkpoint       Checkpoint       `json:"checkpoint" proto:"12"`
 }
 
 // ConsistencyProof is the RFC 6962 proof that the log of NewSize entries extends that of OldSize.

@@ -38,13 +38,37 @@ func (c *Client) sendProtobufRequest(ctx context.Context, endpoint Endpoint, req
 		request.contentType = ""
 		response, err = c.sendHTTPRequest(ctx, endpoint, request)
 	}
-	if err != nil {
-		return nil, err
-	}
-	if request.protobuf.hasProtobufResponse = isProtobuf(response); request.protobuf.hasProtobufResponse {
+	return response, err
+}
+
+// recordResponseType takes a successful response to a request with exchange.
+func (c *Client) recordResponseType(endpoint Endpoint, exchange *protobufExchange, response *http.Response) {
+	if exchange.hasProtobufResponse = isProtobuf(response); exchange.hasProtobufResponse {
 		c.protobufURLs.Store(endpoint.URL, nil)
 	}
-	return response, nil
+}
+
+// fetchDocument is fetchJSON for a GET that can also respond in protobuf.
+func fetchDocument[T any](ctx context.Context, c *Client, request request) (T, error) {
+	request.protobuf = &protobufExchange{}
+	return fetchResponse(ctx, c, request, func(body []byte) (document T, _ error) {
+		if !request.protobuf.hasProtobufResponse {
+			return decodeJSON[T](body)
+		}
+		return decodeProtobufDocument[T](body)
+	}, nil)
+}
+
+// decodeProtobufDocument takes a list with one item. That item's length reveals a truncation, even through a proxy that drops the Content-Length.
+func decodeProtobufDocument[T any](body []byte) (document T, _ error) {
+	item, err := protobuf.ReadOnlyItem(body)
+	if err == nil {
+		err = protobuf.DecodeResponse(item, &document)
+	}
+	if err != nil {
+		return document, fmt.Errorf("decode the response as %T: %w", document, err)
+	}
+	return document, nil
 }
 
 func isProtobuf(response *http.Response) bool {

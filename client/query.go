@@ -145,7 +145,7 @@ func (c *Client) ReadStatement(ctx context.Context, query StatementQuery) (State
 	if query.Limit != 0 {
 		values.Set("limit", strconv.Itoa(query.Limit))
 	}
-	return fetchJSON[Statement](ctx, c, request{path: formatAccountPath(query.Member, query.Account) + "/statement", query: values})
+	return fetchDocument[Statement](ctx, c, request{path: formatAccountPath(query.Member, query.Account) + "/statement", query: values})
 }
 
 // IterateStatement yields every page of a statement. It ends after an error.

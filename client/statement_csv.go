@@ -4,10 +4,10 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 var statementColumns = []string{"type", "position", "time", "debtor", "id", "debit", "credit", "balance", "currency", "counterparty", "counterparty_account", "memo"}
@@ -44,18 +44,41 @@ func (s *Statement) WriteCSV(output io.Writer, includeOpening, includeClosing bo
 	return writer.Error()
 }
 
-// formulaStart matches a formula wherever a spreadsheet can start a cell. One whose list separator is
-// not the comma ignores the quotes around a field, and splits it at that separator and at line breaks.
-var formulaStart = regexp.MustCompile(`(^|[;|\t\r\n])((?:[^\PC\t\r\n]|[\pZ"])*[-=+@＝＋－＠])`)
+// cellSeparators are where a spreadsheet can start a cell. One whose list separator is not the comma ignores
+// the quotes around a field, and splits it at that separator and at line breaks.
+const cellSeparators = ";|\t\r\n"
 
 // EscapeCSVCell inserts an apostrophe before each part of text that a spreadsheet could run as a
 // formula. Names need no escaping, since they start with a letter or digit and have no separator.
 func EscapeCSVCell(text string) string {
-	if strings.IndexAny(text, "\t\r\n") == 0 {
+	if text != "" && strings.IndexByte("\t\r\n", text[0]) >= 0 {
 		text = "'" + text
 	}
-	if !strings.ContainsAny(text, "-=+@＝＋－＠") {
+	var escaped strings.Builder
+	copiedSize := 0
+	for offset := 0; offset <= len(text); {
+		cell := text[offset:]
+		if size := strings.IndexAny(cell, cellSeparators); size >= 0 {
+			cell = cell[:size]
+		}
+		if isFormula(cell) {
+			escaped.WriteString(text[copiedSize:offset] + "'")
+			copiedSize = offset
+		}
+		offset += len(cell) + 1
+	}
+	if escaped.Len() == 0 {
 		return text
 	}
-	return formulaStart.ReplaceAllString(text, "$1'$2")
+	return escaped.String() + text[copiedSize:]
+}
+
+// isFormula ignores leading quotes and invisible characters.
+func isFormula(cell string) bool {
+	for _, character := range cell {
+		if character != '"' && !unicode.In(character, unicode.C, unicode.Z) {
+			return strings.ContainsRune("-=+@＝＋－＠", character)
+		}
+	}
+	return false
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -88,12 +89,16 @@ func getEndPosition(attempt *client.Operation) uint64 {
 // runConcurrently calls process with each index below count, in up to concurrency goroutines, until one call fails.
 func runConcurrently(ctx context.Context, concurrency, count int, process func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	for index := range count {
-		if groupContext.Err() != nil {
-			return cmp.Or(group.Wait(), ctx.Err())
-		}
-		group.Go(func() error { return process(groupContext, index) })
+	var startedCount atomic.Int64
+	for range min(concurrency, count) {
+		group.Go(func() (err error) {
+			for index := int(startedCount.Add(1) - 1); index < count && err == nil; index = int(startedCount.Add(1) - 1) {
+				if err = groupContext.Err(); err == nil {
+					err = process(groupContext, index)
+				}
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }
@@ -104,27 +109,46 @@ type attemptReader struct {
 	network *client.Network
 }
 
-// visitKnownIDs concurrently calls visit with the index of each of ids that may be used. It ignores empty IDs.
-func (r attemptReader) visitKnownIDs(ctx context.Context, ids []string, visit func(ctx context.Context, index int) error) error {
+// lookUpIDs returns a map whose keys are those of ids that may be used. It ignores empty IDs.
+// An ID whose value is nil needs findOperation.
+func (r attemptReader) lookUpIDs(ctx context.Context, ids []string) (map[string]*client.Operation, error) {
 	pages := slices.Collect(slices.Chunk(slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == "" }), client.MaxIDListLength))
+	lists := make([]client.IDList, len(pages))
 	err := runConcurrently(ctx, lookupConcurrency, len(pages), func(ctx context.Context, pageIndex int) (err error) {
-		pages[pageIndex], err = r.node.FilterKnownIDs(ctx, pages[pageIndex])
+		lists[pageIndex], err = r.node.LookUpKnownIDs(ctx, pages[pageIndex])
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("the search for earlier payments failed: %w", err)
+		return nil, fmt.Errorf("the search for earlier payments failed: %w", err)
 	}
-	isKnown := map[string]bool{}
-	for _, id := range slices.Concat(pages...) {
-		isKnown[id] = true
-	}
-	var indexes []int
-	for index, id := range ids {
-		if isKnown[id] {
-			indexes = append(indexes, index)
+	operationsByID := map[string]*client.Operation{}
+	for _, list := range lists {
+		for _, id := range list.IDs {
+			operationsByID[id] = nil
+		}
+		for index := range list.Operations {
+			operationsByID[list.Operations[index].ID] = &list.Operations[index]
 		}
 	}
-	return runConcurrently(ctx, lookupConcurrency, len(indexes), func(ctx context.Context, offset int) error { return visit(ctx, indexes[offset]) })
+	return operationsByID, nil
+}
+
+// visitKnownIDs concurrently calls visit with the index and the operation of each of ids that is used.
+func (r attemptReader) visitKnownIDs(ctx context.Context, ids []string, visit func(ctx context.Context, index int, operation *client.Operation) error) error {
+	operationsByID, err := r.lookUpIDs(ctx, ids)
+	if err != nil {
+		return err
+	}
+	return runConcurrently(ctx, lookupConcurrency, len(ids), func(ctx context.Context, index int) (err error) {
+		operation, mayBeUsed := operationsByID[ids[index]]
+		if mayBeUsed && operation == nil {
+			operation, err = r.findOperation(ctx, ids[index])
+		}
+		if operation == nil {
+			return err
+		}
+		return visit(ctx, index, operation)
+	})
 }
 
 // readAttempts returns the attempts of the payments that have the stated firstIDs.
@@ -133,9 +157,9 @@ func (r attemptReader) readAttempts(ctx context.Context, firstIDs []string) ([]a
 	for index, id := range firstIDs {
 		history[index].firstID = id
 	}
-	return history, r.visitKnownIDs(ctx, firstIDs, func(ctx context.Context, index int) error {
-		chain, err := r.followRetries(ctx, firstIDs[index])
-		history[index].addAttempts(chain)
+	return history, r.visitKnownIDs(ctx, firstIDs, func(ctx context.Context, index int, first *client.Operation) error {
+		retries, err := r.followRetries(ctx, first.RetryID)
+		history[index].addAttempts(append([]*client.Operation{first}, retries...))
 		return err
 	})
 }

@@ -75,12 +75,14 @@ func (p *Plan) adoptRetries(ctx context.Context) error {
 	for index := range p.Results {
 		ids[index] = p.Results[index].RetryID
 	}
-	return reader.visitKnownIDs(ctx, ids, func(ctx context.Context, index int) error {
-		chain, err := reader.followRetries(ctx, ids[index])
-		if err != nil || len(chain) == 0 {
+	return reader.visitKnownIDs(ctx, ids, func(ctx context.Context, index int, last *client.Operation) error {
+		later, err := reader.followRetries(ctx, last.RetryID)
+		if err != nil {
 			return err
+		} else if len(later) > 0 {
+			last = later[len(later)-1]
 		}
-		return p.adoptRetry(ctx, index, chain[len(chain)-1])
+		return p.adoptRetry(ctx, index, last)
 	})
 }
 

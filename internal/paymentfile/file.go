@@ -3,11 +3,13 @@
 package paymentfile
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/big"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -27,6 +29,8 @@ const (
 	maxDefectCount = 20
 	// stepLength is the number of payments in one step of Options.RunStep.
 	stepLength = 128
+	// maxParserConcurrency leaves each goroutine enough of a step to outweigh its start.
+	maxParserConcurrency = 4
 )
 
 // Options supplies what a file leaves open.
@@ -76,6 +80,18 @@ func (o *Options) runSteps(count int, process func(first, end int)) (err error) 
 		})
 	}
 	return err
+}
+
+// runInParallel calls process with each index below count. It uses one core if RunStep budgets the work.
+func (o *Options) runInParallel(count int, process func(index int)) {
+	concurrency := min(runtime.GOMAXPROCS(0), maxParserConcurrency)
+	if o.RunStep != nil {
+		concurrency = 1
+	}
+	_ = runConcurrently(context.Background(), concurrency, count, func(_ context.Context, index int) error { // Nothing fails.
+		process(index)
+		return nil
+	})
 }
 
 // File is a validated payment file.

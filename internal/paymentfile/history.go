@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -78,12 +79,12 @@ func (h *referenceHistory) loadRows(ctx context.Context, rowCount int) error {
 		id := h.ids.deriveRowID(len(h.rows)+1, 0)
 		ids, h.rows = append(ids, id), append(h.rows, attempts{firstID: id})
 	}
-	return h.reader.visitKnownIDs(ctx, ids, func(ctx context.Context, offset int) error {
-		chain, err := h.reader.followRetries(ctx, ids[offset])
-		if err != nil || len(chain) == 0 {
+	return h.reader.visitKnownIDs(ctx, ids, func(ctx context.Context, offset int, first *client.Operation) error {
+		retries, err := h.reader.followRetries(ctx, first.RetryID)
+		if err != nil {
 			return err
 		}
-		h.rows[loadedCount+offset].addAttempts(chain)
+		h.rows[loadedCount+offset].addAttempts(append([]*client.Operation{first}, retries...))
 		return h.loadReleasedRetries(ctx, loadedCount+offset+1)
 	})
 }

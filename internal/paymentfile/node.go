@@ -11,7 +11,7 @@ type Node interface {
 	GetNetwork(ctx context.Context) (client.Network, error)
 	GetAccount(ctx context.Context, member, account string) (client.Account, error)
 	GetTransfer(ctx context.Context, debtor, id string, options client.Options) (client.Operation, error)
-	FilterKnownIDs(ctx context.Context, ids []string) ([]string, error)
+	LookUpKnownIDs(ctx context.Context, ids []string) (client.IDList, error)
 	ComputeKeyedDigest(ctx context.Context, digest string) (string, error)
 	SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error)
 	FindEqualPayments(ctx context.Context, transfers []client.TransferRequest) ([]client.EqualPayment, error)

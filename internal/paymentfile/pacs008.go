@@ -21,6 +21,7 @@ func (p *parser) parseMessage(data []byte) {
 		return err
 	})
 	if err == nil && p.getKind() == protocol.KindTransfer {
+		p.Payments = make([]Payment, 0, len(p.Message.Transactions))
 		err = p.options.runSteps(len(p.Message.Transactions), p.parseTransactions)
 	} else if err == nil {
 		err = p.options.runSteps(len(p.Message.Transactions), p.parseLinkedMessage)
@@ -36,22 +37,29 @@ func (p *parser) parseMessage(data []byte) {
 
 // parseTransactions converts the transactions of a pacs.008 from index first up to end, exclusive.
 func (p *parser) parseTransactions(first, end int) {
-	for index := first; index < end; index++ {
-		agent, payment := p.Message.Transactions[index].DebtorAgent, Payment{Number: index + 1}
-		debtor, err := p.directory.findAgent("DbtrAgt", agent)
-		switch {
+	payments, errs := make([]Payment, end-first), make([]error, end-first)
+	// Only the IDs matter once the defects are settled. A section that no memo holds would otherwise be encoded for every transaction.
+	isSettled := p.invalid.isSettled()
+	p.options.runInParallel(len(payments), func(offset int) {
+		summary, payment := &p.Message.Transactions[first+offset], &payments[offset]
+		debtor, err := p.directory.findAgent("DbtrAgt", summary.DebtorAgent)
+		switch payment.Number = first + offset + 1; {
 		case debtor == nil || debtor.Name != p.network.Member:
-			payment.SkipDetail = fmt.Sprintf("the debtor agent %.40q is not this node's member %s", agent.GetIdentifier(), p.network.Member)
-		case p.invalid.isSettled():
-			// Only the IDs matter now. A section that no memo holds would otherwise be encoded for every transaction.
-			_ = p.setIdentifyingFields(&payment.Transfer, &p.Message.Transactions[index]) // No further defect is listed.
+			payment.SkipDetail = fmt.Sprintf("the debtor agent %.40q is not this node's member %s", summary.DebtorAgent.GetIdentifier(), p.network.Member)
+		case isSettled:
+			err = p.setIdentifyingFields(&payment.Transfer, summary)
+		default:
+			err = p.convertTransaction(first+offset, payment)
+		}
+		errs[offset] = err
+	})
+	for offset, payment := range payments {
+		if payment.SkipDetail == "" && p.invalid.isSettled() { // No further defect is listed.
 			p.appendPayment(payment)
 			p.invalid.hasUncheckedPayments = true
-			continue
-		default:
-			err = p.convertTransaction(index, &payment)
+		} else {
+			p.addPayment(payment, errs[offset])
 		}
-		p.addPayment(payment, err)
 	}
 }
 

@@ -74,11 +74,11 @@ func (n *nodeWithOperations) GetTransfer(_ context.Context, _, id string, _ clie
 	return client.Operation{}, &client.Problem{Status: http.StatusNotFound, Code: client.CodeNotFound, IsRetryable: true}
 }
 
-func (n *nodeWithOperations) FilterKnownIDs(ctx context.Context, ids []string) ([]string, error) {
-	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+func (n *nodeWithOperations) LookUpKnownIDs(ctx context.Context, ids []string) (client.IDList, error) {
+	return client.IDList{IDs: slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
 		_, err := n.GetTransfer(ctx, "", id, client.Options{})
 		return err != nil
-	}), nil
+	})}, nil
 }
 
 func (*nodeWithOperations) FindEqualPayments(context.Context, []client.TransferRequest) ([]client.EqualPayment, error) {

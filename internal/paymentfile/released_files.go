@@ -233,10 +233,9 @@ func (f *File) checkContentIDs(ctx context.Context, reader attemptReader) error 
 	for _, index := range f.derivedIndexes[:min(len(f.derivedIndexes), leadingRowCount)] {
 		ids = append(ids, f.deriveContentID(index, references[0]), f.deriveContentID(index, references[1]))
 	}
-	return reader.visitKnownIDs(ctx, ids, func(ctx context.Context, offset int) error {
-		operation, err := reader.findOperation(ctx, ids[offset])
-		if operation == nil || operation.Type != protocol.KindTransfer.String() {
-			return err
+	return reader.visitKnownIDs(ctx, ids, func(_ context.Context, offset int, operation *client.Operation) error {
+		if operation.Type != protocol.KindTransfer.String() {
+			return nil
 		}
 		reference, sentAt, advice := references[offset%2], cmp.Or(operation.Time, operation.ExpiresAt), "give it its own --reference"
 		if reference == "" {

@@ -25,7 +25,10 @@ var endOfDayPattern = regexp.MustCompile(`(^|T)24:00:00(?:\.0+)?($|[Z+-])`)
 
 // parseTime is time.ParseInLocation with the time 24:00:00 of XML Schema, which is the end of its day.
 func parseTime(layout, text string, location *time.Location) (time.Time, error) {
-	startOfDay := endOfDayPattern.ReplaceAllString(text, "${1}00:00:00$2")
+	startOfDay := text
+	if strings.Contains(text, "24:00:00") { // The pattern takes several times as long as the parser.
+		startOfDay = endOfDayPattern.ReplaceAllString(text, "${1}00:00:00$2")
+	}
 	instant, err := time.ParseInLocation(layout, startOfDay, location)
 	if startOfDay != text {
 		instant = instant.AddDate(0, 0, 1)

@@ -33,7 +33,7 @@ func formatEntry(t *testing.T, entry *StatementEntry) string {
 	writer, err := NewStatementWriter(&document, &Statement{ID: "S", Account: "usd", Currency: "USD"})
 	require.NoError(t, err)
 	entry.Kind = protocol.KindTransfer
-	require.NoError(t, writer.WriteEntry(entry))
+	document.Write(writer.AppendEntry(nil, entry))
 	require.NoError(t, writer.Close())
 	return indentationPattern.ReplaceAllString(document.String(), "><")
 }

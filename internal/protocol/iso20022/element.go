@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/xml"
 	"slices"
@@ -78,4 +79,46 @@ func (e *Element) MarshalXML(encoder *xml.Encoder, _ xml.StartElement) error {
 		err = cmp.Or(err, child.MarshalXML(encoder, start))
 	}
 	return cmp.Or(err, encoder.EncodeToken(start.End()))
+}
+
+// appendXML appends what an xml.Encoder that indents by one space writes for e at depth. No attribute may have a namespace.
+func (e *Element) appendXML(buffer []byte, depth int) []byte {
+	buffer = append(append(appendIndent(buffer, depth), '<'), e.Name...)
+	for _, attribute := range e.Attributes {
+		buffer = append(append(append(buffer, ' '), attribute.Name.Local...), `="`...)
+		buffer = append(appendEscapedText(buffer, attribute.Value), '"')
+	}
+	buffer = append(buffer, '>')
+	for line := range strings.Lines(e.Text) { // Only an attribute needs an escaped line feed.
+		content, hasLineFeed := strings.CutSuffix(line, "\n")
+		if buffer = appendEscapedText(buffer, content); hasLineFeed {
+			buffer = append(buffer, '\n')
+		}
+	}
+	for _, child := range e.Children {
+		buffer = child.appendXML(buffer, depth+1)
+	}
+	if len(e.Children) > 0 {
+		buffer = appendIndent(buffer, depth)
+	}
+	return append(append(append(buffer, "</"...), e.Name...), '>')
+}
+
+func appendIndent(buffer []byte, depth int) []byte {
+	buffer = append(buffer, '\n')
+	for range depth {
+		buffer = append(buffer, ' ')
+	}
+	return buffer
+}
+
+func appendEscapedText(buffer []byte, text string) []byte {
+	if !strings.ContainsFunc(text, func(character rune) bool {
+		return character < ' ' || character > '~' || character == '<' || character == '>' || character == '&' || character == '"' || character == '\''
+	}) {
+		return append(buffer, text...)
+	}
+	output := bytes.NewBuffer(buffer)
+	_ = xml.EscapeText(output, []byte(text)) // A bytes.Buffer does not fail.
+	return output.Bytes()
 }

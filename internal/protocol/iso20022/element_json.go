@@ -43,49 +43,101 @@ func (e *Element) UnmarshalJSON(data []byte) error { return json.Unmarshal(data,
 // document order: "@NAME" for an attribute, "#" for the text, and an array for a repeated child. Repeats that are
 // not adjacent have the keys "NAME#2", "NAME#3" and so on.
 func (e *Element) MarshalJSONTo(encoder *jsontext.Encoder) error {
-	for _, token := range e.appendTokens(nil) {
-		if err := encoder.WriteToken(token); err != nil {
-			return err
-		}
+	encoded, err := e.appendJSON(nil)
+	if err != nil {
+		return err
 	}
-	return nil
+	return encoder.WriteValue(encoded)
 }
 
-func (e *Element) appendTokens(tokens []jsontext.Token) []jsontext.Token {
-	if len(e.Attributes)+len(e.Children) == 0 {
-		return append(tokens, jsontext.String(e.Text))
+// jsonWriter keeps the first error.
+type jsonWriter struct {
+	buffer []byte
+	err    error
+}
+
+func (e *Element) appendJSON(buffer []byte) ([]byte, error) {
+	writer := jsonWriter{buffer: buffer}
+	writer.writeElement(e)
+	return writer.buffer, writer.err
+}
+
+func (w *jsonWriter) writeLiteral(text string) { w.buffer = append(w.buffer, text...) }
+
+// writeString writes text in quotes, and then suffix.
+func (w *jsonWriter) writeString(text, suffix string) {
+	buffer, err := jsontext.AppendQuote(w.buffer, text)
+	if w.buffer = append(buffer, suffix...); err != nil && w.err == nil {
+		w.err = err
 	}
-	tokens = append(tokens, jsontext.BeginObject)
+}
+
+func (w *jsonWriter) writeElement(e *Element) {
+	if len(e.Attributes)+len(e.Children) == 0 {
+		w.writeString(e.Text, "")
+		return
+	}
+	w.writeLiteral("{")
+	keyCounts := map[string]int{}
 	for _, attribute := range e.Attributes {
 		key := "@" + attribute.Name.Local
 		if attribute.Name.Space != "" {
 			key = "@{" + attribute.Name.Space + "}" + attribute.Name.Local
 		}
-		tokens = append(tokens, jsontext.String(key), jsontext.String(attribute.Value))
+		if keyCounts[key]++; keyCounts[key] > 1 && w.err == nil {
+			w.err = fmt.Errorf("%s has a duplicate of the attribute %.40q", e.Name, key)
+		}
+		w.writeString(key, ":")
+		w.writeString(attribute.Value, ",")
 	}
 	if e.Text != "" {
-		tokens = append(tokens, jsontext.String(textKey), jsontext.String(e.Text))
+		w.writeString(textKey, ":")
+		w.writeString(e.Text, ",")
 	}
-	runCounts := map[string]int{}
 	for index, child := range e.Children {
 		isFirst := index == 0 || e.Children[index-1].Name != child.Name
 		isLast := index == len(e.Children)-1 || e.Children[index+1].Name != child.Name
 		if isFirst {
 			key := child.Name
-			if runCounts[key]++; runCounts[key] > 1 {
-				key += "#" + strconv.Itoa(runCounts[key])
+			if keyCounts[key]++; keyCounts[key] > 1 {
+				key += "#" + strconv.Itoa(keyCounts[key])
 			}
-			tokens = append(tokens, jsontext.String(key))
+			w.writeString(key, ":")
 		}
 		if isFirst && !isLast {
-			tokens = append(tokens, jsontext.BeginArray)
+			w.writeLiteral("[")
 		}
-		tokens = child.appendTokens(tokens)
-		if isLast && !isFirst {
-			tokens = append(tokens, jsontext.EndArray)
+		if w.writeElement(child); isLast && !isFirst {
+			w.writeLiteral("]")
+		}
+		w.writeLiteral(",")
+	}
+	w.buffer[len(w.buffer)-1] = '}'
+}
+
+// appendJSON appends the result of json.Marshal, which would parse each element again.
+func (p *Payment) appendJSON(buffer []byte) ([]byte, error) {
+	w := jsonWriter{buffer: strconv.AppendInt(append(buffer, MemoPrefix...), int64(p.FormatVersion), 10)}
+	w.writeLiteral(`,"message":`)
+	w.writeString(p.Definition, "")
+	writeSection := func(prefix string, section *Element) {
+		if section != nil {
+			w.writeLiteral(prefix)
+			w.writeElement(section)
 		}
 	}
-	return append(tokens, jsontext.EndObject)
+	writeSection(`,"header":`, p.BusinessHeader)
+	writeSection(`,"group":`, p.GroupHeader)
+	writeSection(`,"payment":`, p.Transaction)
+	prefix := `,"supplements":[`
+	for _, supplement := range p.Supplements {
+		writeSection(prefix, supplement)
+		prefix = ","
+	}
+	if len(p.Supplements) > 0 {
+		w.writeLiteral("]")
+	}
+	return append(w.buffer, '}'), w.err
 }
 
 // UnmarshalJSONFrom is the inverse of MarshalJSONTo. It leaves e.Name unchanged.

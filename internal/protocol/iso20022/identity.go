@@ -22,7 +22,7 @@ type Identity struct {
 	IsFormat1        bool
 }
 
-// FindIdentity reports whether memo is a transaction of a pacs.008 message. It builds few elements, since it runs during commits.
+// FindIdentity reports whether memo is a transaction of a pacs.008 message. It runs during commits.
 func FindIdentity(memo []byte) (_ Identity, isFound bool) {
 	if !bytes.HasPrefix(memo, []byte(MemoPrefix)) || bytes.HasPrefix(memo, []byte(detailsMemoPrefix)) {
 		return Identity{}, false
@@ -30,21 +30,8 @@ func FindIdentity(memo []byte) (_ Identity, isFound bool) {
 	if bytes.HasPrefix(memo, []byte(format1MemoPrefix)) {
 		return findFormat1Identity(string(memo))
 	}
-	var content struct {
-		Definition string `json:"message"`
-		Group      *struct {
-			MessageID *Element `json:"MsgId"`
-		} `json:"group"`
-		Transaction struct {
-			Identifiers     *Element `json:"PmtId"`
-			Debtor          *Element `json:"Dbtr"`
-			DebtorAccount   *Element `json:"DbtrAcct"`
-			Creditor        *Element `json:"Cdtr"`
-			CreditorAccount *Element `json:"CdtrAcct"`
-		} `json:"payment"`
-	}
-	document, err := decompressMemo(memo)
-	if err != nil || json.Unmarshal(document, &content) != nil || content.Group == nil || !strings.HasPrefix(content.Definition, TypeTransfer) {
+	content := decodeIdentityContent(memo)
+	if content.Group == nil || !strings.HasPrefix(content.Definition, TypeTransfer) {
 		return Identity{}, false
 	}
 	transaction := &content.Transaction
@@ -62,6 +49,42 @@ func FindIdentity(memo []byte) (_ Identity, isFound bool) {
 		},
 		Format1Customers: [4]string{debtor, debtorAccount, creditor, creditorAccount},
 	}, true
+}
+
+// identityContent holds the elements of a memo from which its Identity follows.
+type identityContent struct {
+	Definition  string         `json:"message"`
+	Group       *identityGroup `json:"group"`
+	Transaction struct {
+		Identifiers     *Element `json:"PmtId"`
+		Debtor          *Element `json:"Dbtr"`
+		DebtorAccount   *Element `json:"DbtrAcct"`
+		Creditor        *Element `json:"Cdtr"`
+		CreditorAccount *Element `json:"CdtrAcct"`
+	} `json:"payment"`
+}
+
+type identityGroup struct {
+	MessageID *Element `json:"MsgId"`
+}
+
+// decodeIdentityContent returns the zero value if memo is invalid, or repeats one of those elements.
+func decodeIdentityContent(memo []byte) (content identityContent) {
+	plain := decodePlainPayment(string(memo))
+	if plain == nil {
+		document, err := decompressMemo(memo)
+		if err != nil || json.Unmarshal(document, &content) != nil {
+			return identityContent{}
+		}
+		return content
+	}
+	source, fields := plain.Transaction, &content.Transaction
+	if plain.GroupHeader != nil && !plain.GroupHeader.hasRepeatedChild("MsgId") && !source.hasRepeatedChild("PmtId", "Dbtr", "DbtrAcct", "Cdtr", "CdtrAcct") {
+		content.Definition, content.Group = plain.Definition, &identityGroup{plain.GroupHeader.FindChild("MsgId")}
+		fields.Identifiers, fields.Debtor, fields.DebtorAccount = source.FindChild("PmtId"), source.FindChild("Dbtr"), source.FindChild("DbtrAcct")
+		fields.Creditor, fields.CreditorAccount = source.FindChild("Cdtr"), source.FindChild("CdtrAcct")
+	}
+	return content
 }
 
 func findFormat1Identity(memo string) (_ Identity, isFound bool) {

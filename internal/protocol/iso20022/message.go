@@ -35,7 +35,7 @@ type Transaction struct {
 	Amount, Currency                               string // IntrBkSttlmAmt.
 	DebtorAgent, CreditorAgent                     Agent
 	// encoded is the element as JSON, which takes a fraction of the memory of its tree.
-	encoded       []byte
+	encoded       string
 	originalGroup *Element
 }
 

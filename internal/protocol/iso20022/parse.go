@@ -9,7 +9,6 @@ import (
 	"io"
 	"strings"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -113,6 +112,7 @@ type parser struct {
 	decoder   *xml.Decoder
 	isDecoded bool // Whether source is known to be UTF-8.
 	message   Message
+	buffer    []byte // Is reused to encode each transaction.
 	// originalGroup describes the original message of the transactions that follow.
 	originalGroup *Element
 	// underlyingStartCount is the number of transactions before the open Undrlyg element.
@@ -204,6 +204,9 @@ func (p *parser) startElement(start xml.StartElement) error {
 	if p.namespaceSizeBytes > p.maxNamespaceSizeBytes {
 		return fmt.Errorf("the namespaces that the prefixes stand for exceed the maximum of %d bytes for a file of this size", p.maxNamespaceSizeBytes)
 	}
+	if len(p.stack) < cap(p.stack) { // The previous element at this depth no longer needs its buffer.
+		current.text = p.stack[:len(p.stack)+1][len(p.stack)].text[:0]
+	}
 	p.stack = append(p.stack, current)
 	return nil
 }
@@ -257,7 +260,8 @@ func (p *parser) addSection(section *Element, namespace string) error {
 	case section.Name == names.transaction:
 		transaction, err := names.newTransaction(section)
 		if err == nil {
-			transaction.encoded, err = json.Marshal(section)
+			p.buffer, err = section.appendJSON(p.buffer[:0])
+			transaction.encoded = string(p.buffer)
 		}
 		transaction.originalGroup = p.originalGroup
 		message.Transactions, p.elementCount = append(message.Transactions, transaction), p.sectionStartCount

@@ -46,13 +46,17 @@ func (m *Message) GetPayment(index int) (*Payment, error) {
 		GroupHeader: m.messageType.omitTotals(m.groupHeader), Transaction: &Element{Name: m.messageType.transaction},
 	}
 	payment.GroupHeader.insertBefore(nil, m.recallCase, m.Transactions[index].originalGroup)
-	return payment, json.Unmarshal(m.Transactions[index].encoded, payment.Transaction)
+	if plain := decodePlainElement(payment.Transaction.Name, m.Transactions[index].encoded); plain != nil {
+		payment.Transaction = plain
+		return payment, nil
+	}
+	return payment, json.Unmarshal([]byte(m.Transactions[index].encoded), payment.Transaction)
 }
 
 // EncodeMemo returns the JSON form, compressed if it would exceed a memo. It never shortens a payment.
 func (p *Payment) EncodeMemo() (string, error) {
 	p.FormatVersion = memoFormatVersion
-	memo, err := json.Marshal(p)
+	memo, err := p.appendJSON(make([]byte, 0, protocol.MaxMemoPlaintextBytes/2))
 	if err == nil && len(memo) > protocol.MaxMemoPlaintextBytes && len(memo) <= maxDecompressedSizeBytes {
 		memo, err = compressMemo(memo)
 	}
@@ -70,15 +74,23 @@ func (p *Payment) EncodeMemo() (string, error) {
 		p.Transaction.GetText("PmtId/EndToEndId"), len(memo), protocol.MaxMemoPlaintextBytes, largestName, largestSizeBytes)
 }
 
+func unmarshalPayment(memo string) (*Payment, error) {
+	if plain := decodePlainPayment(memo); plain != nil {
+		return plain, nil
+	}
+	document, err := decompressMemo([]byte(memo))
+	if err != nil {
+		return nil, err
+	}
+	payment := &Payment{}
+	return payment, json.Unmarshal(document, payment, json.RejectUnknownMembers(true))
+}
+
 // DecodeMemo is the inverse of EncodeMemo. It applies the structural checks of Parse, since any
 // member can write a memo.
 func DecodeMemo(memo string) (*Payment, error) {
-	document, err := decompressMemo([]byte(memo))
+	payment, err := unmarshalPayment(memo)
 	if err != nil {
-		return nil, fmt.Errorf("decode the memo as a payment: %w", err)
-	}
-	payment := &Payment{}
-	if err := json.Unmarshal(document, payment, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("decode the memo as a payment: %w", err)
 	}
 	names := payment.getType()
@@ -114,8 +126,12 @@ func (p *Payment) getType() *messageType {
 	return findMessageType(func(candidate *messageType) bool { return strings.HasPrefix(p.Definition, candidate.name) })
 }
 
-// FindEndToEndID returns the EndToEndId that memo states, or "". It builds no other element, since it runs during commits.
+// FindEndToEndID returns the EndToEndId that memo states, or "". It runs during commits.
 func FindEndToEndID(memo []byte) string {
+	if plain := decodePlainPayment(string(memo)); plain != nil && !plain.Transaction.hasRepeatedChild("PmtId") &&
+		!plain.Transaction.FindChild("PmtId").hasRepeatedChild("EndToEndId") {
+		return plain.Transaction.GetText("PmtId/EndToEndId")
+	}
 	var content struct {
 		Transaction struct {
 			Identifiers struct {

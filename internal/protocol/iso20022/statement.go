@@ -42,7 +42,7 @@ type StatementWriter struct {
 	open      []xml.StartElement
 }
 
-// NewStatementWriter writes the start of the document.
+// NewStatementWriter writes the start of the document. The results of AppendEntry must follow in output.
 func NewStatementWriter(output io.Writer, statement *Statement) (*StatementWriter, error) {
 	w := &StatementWriter{statement: statement, encoder: xml.NewEncoder(output)}
 	w.encoder.Indent("", " ")
@@ -59,7 +59,8 @@ func NewStatementWriter(output io.Writer, statement *Statement) (*StatementWrite
 		w.encoder.Encode([]*Element{
 			newText("Id", statement.ID), newParent("FrToDt", newTime("FrDtTm", statement.From), newTime("ToDtTm", statement.Through)), account,
 			newBalance("OPBD", statement.OpeningBalance, statement.From), newBalance("CLBD", statement.ClosingBalance, statement.Through),
-		}))
+		}),
+		w.encoder.Flush())
 }
 
 func (w *StatementWriter) openElement(name string, attributes ...xml.Attr) error {
@@ -76,8 +77,9 @@ func (w *StatementWriter) Close() (err error) {
 	return errors.Join(err, w.encoder.EncodeToken(xml.CharData("\n")), w.encoder.Close())
 }
 
-// WriteEntry writes entry as booked. So is a reservation, since it lowers the balance; its release is a reversal.
-func (w *StatementWriter) WriteEntry(entry *StatementEntry) error {
+// AppendEntry appends entry as booked. So is a reservation, since it lowers the balance; its release is a reversal.
+// It is safe for concurrent use.
+func (w *StatementWriter) AppendEntry(buffer []byte, entry *StatementEntry) []byte {
 	amount, direction := newAmount("Amt", Money{entry.Amount, w.statement.Currency}), "CRDT"
 	if entry.IsDebit {
 		direction = "DBIT"
@@ -89,10 +91,10 @@ func (w *StatementWriter) WriteEntry(entry *StatementEntry) error {
 		reversal = "true"
 	}
 	reference := strconv.FormatUint(entry.Position, 10) + "-" + direction // One position can debit and credit an account.
-	return w.encoder.Encode(newParent("Ntry",
+	return newParent("Ntry",
 		amount, newText("CdtDbtInd", direction), newText("RvslInd", reversal), newText("Sts/Cd", "BOOK"),
 		newTime("BookgDt/DtTm", entry.Time), newTime("ValDt/DtTm", entry.Time), newText("AcctSvcrRef", reference),
-		newText("BkTxCd/Prtry/Cd", code), entry.buildDetails()))
+		newText("BkTxCd/Prtry/Cd", code), entry.buildDetails()).appendXML(buffer, len(w.open))
 }
 
 // buildDetails copies only what the schema permits, so that no other member's memo can invalidate the statement.

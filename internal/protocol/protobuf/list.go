@@ -51,3 +51,18 @@ func (r *ListReader) ReadItem() ([]byte, error) {
 	}
 	return r.buffer, err
 }
+
+// ReadOnlyItem returns the item of a list that has exactly one.
+func ReadOnlyItem(list []byte) ([]byte, error) {
+	number, wireType, tagSize := protowire.ConsumeTag(list)
+	if tagSize < 0 {
+		return nil, protowire.ParseError(tagSize)
+	}
+	item, size := protowire.ConsumeBytes(list[tagSize:])
+	if size < 0 {
+		return nil, protowire.ParseError(size)
+	} else if number != itemNumber || wireType != protowire.BytesType || tagSize+size != len(list) {
+		return nil, ErrNotList
+	}
+	return item, nil
+}

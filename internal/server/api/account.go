@@ -8,9 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
@@ -132,23 +129,21 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 		return s.streamStatementMessage(request, writer, account, query)
 	}
 	var document bytes.Buffer
+	var contentType []string
 	reservation := memoryReservation{budget: s.budget}
 	defer reservation.setSize(0)
-	err = s.historyWorkers.RunStep(request.Context(), func() error {
+	err = s.historyWorkers.RunStep(request.Context(), func() (err error) {
 		// The page is held in memory, and each entry can have a memo.
 		if err := reservation.growToSize(int64(query.Limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err != nil {
 			return err
 		}
-		return s.encodeStatement(&document, writer.Header(), account, query)
+		contentType, err = s.encodeStatement(&document, writer.Header(), request, account, query)
+		return err
 	})
 	if err != nil {
 		return err
 	}
 	reservation.setSize(int64(document.Cap()))
-	contentType := jsonContentType
-	if query.format == "csv" {
-		contentType = csvContentType
-	}
 	writeBody(writer, http.StatusOK, contentType, document.Bytes())
 	return nil
 }
@@ -174,21 +169,22 @@ func (s *server) readStatementPage(account accountRequest, query statementQuery)
 }
 
 // encodeStatement writes one page to document, and the fields that CSV lacks to header.
-func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, account accountRequest, query statementQuery) error {
+func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, request *http.Request, account accountRequest, query statementQuery) (contentType []string, _ error) {
 	page, err := s.readStatementPage(account, query)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	statement, err := s.describeStatement(account, &page, query.omitMemos)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	statement.From, statement.To, statement.IsPeriodClosed = query.from.UTC(), query.to.UTC(), query.ToSlot != 0
+	document.Grow(estimateStatementSize(&statement))
 	if query.format != "csv" {
-		return json.MarshalEncode(jsontext.NewEncoder(document), &statement)
+		return encodeNegotiated(document, request, &statement)
 	}
 	if err := statement.WriteCSV(document, true, true); err != nil {
-		return err
+		return nil, err
 	}
 	if page.HasMore {
 		header.Set("Next-Cursor", statement.NextCursor)
@@ -196,7 +192,16 @@ func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, acc
 	header.Set("Checkpoint-Ledger-Size", strconv.FormatUint(statement.Checkpoint.LedgerSize, 10))
 	header.Set("Checkpoint-Is-Current", strconv.FormatBool(statement.Checkpoint.IsCurrent))
 	header.Set("Period-Is-Closed", strconv.FormatBool(statement.IsPeriodClosed))
-	return nil
+	return csvContentType, nil
+}
+
+// estimateStatementSize spares a page's buffer most of its growth.
+func estimateStatementSize(statement *client.Statement) (sizeBytes int) {
+	const typicalEntrySizeBytes = 256
+	for index := range statement.Entries {
+		sizeBytes += typicalEntrySizeBytes + len(statement.Entries[index].Memo)
+	}
+	return sizeBytes
 }
 
 // describeOpenPeriod refuses a statement whose closing balance can still change.

@@ -9,31 +9,73 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
 func (s *server) filterKnownIDs(writer http.ResponseWriter, request *http.Request) error {
-	known, err := s.FilterKnownIDs(request.Context(), strings.Split(request.URL.Query().Get("ids"), ","))
+	query := newQueryParser(request)
+	includesOperations := query.parseBool("include_operations")
+	if query.err != nil {
+		return query.err
+	}
+	known, states, err := s.findKnownIDs(strings.Split(query.Get("ids"), ","))
 	if err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, &client.IDList{IDs: known})
+	if includesOperations {
+		known.Operations = s.describeKnownStates(request.Context(), states, getToken(request).HasScope(client.ScopeReadMemos))
+	}
+	document := acquireBuffer()
+	defer releaseBuffer(document)
+	contentType, err := encodeNegotiated(document, request, &known)
+	if err == nil {
+		writeBody(writer, http.StatusOK, contentType, document.Bytes())
+	}
+	return err
 }
 
-// FilterKnownIDs is that of client.Client.
-func (s *server) FilterKnownIDs(_ context.Context, ids []string) ([]string, error) {
+// findKnownIDs also returns the states of those IDs that have one.
+func (s *server) findKnownIDs(ids []string) (known client.IDList, states []outbox.State, _ error) {
 	if len(ids) > client.MaxIDListLength {
-		return nil, newFieldProblem(http.StatusUnprocessableEntity, "ids", "length %d exceeds the maximum %d", len(ids), client.MaxIDListLength)
+		return known, nil, newFieldProblem(http.StatusUnprocessableEntity, "ids", "length %d exceeds the maximum %d", len(ids), client.MaxIDListLength)
 	}
-	known := []string{}
+	known.IDs = []string{}
 	for _, text := range ids {
 		id, err := operationbuilder.ParseID(text)
 		if err != nil {
-			return nil, err
+			return known, nil, err
 		}
-		_, err = s.findState(protocol.OperationKey{Member: s.Self, ID: id})
+		state, err := s.findState(protocol.OperationKey{Member: s.Self, ID: id})
+		if err == nil && state.Operation.ID == id {
+			states = append(states, state)
+		}
 		if problem, isProblem := errors.AsType[*client.Problem](err); !isProblem || problem.Code != client.CodeNotFound || !problem.Checkpoint.IsCurrent {
-			known = append(known, text)
+			known.IDs = append(known.IDs, text)
 		}
 	}
-	return known, nil
+	return known, states, nil
+}
+
+// describeKnownStates omits a state whose description fails, so that its own look-up reports the error.
+func (s *server) describeKnownStates(ctx context.Context, states []outbox.State, mayReadMemos bool) []client.Operation {
+	operations := make([]client.Operation, 0, len(states))
+	for _, state := range states {
+		operation, err := s.describeCurrentState(state, true)
+		if err == nil && mayReadMemos {
+			operation.Memo, operation.IsMemoUnreadable, err = s.openEntryMemo(state.Operation, state.Outcome)
+		} else if err == nil {
+			operation.MemoDigest, operation.IsMemoUnreadable = s.computeMemoDigest(ctx, state.Operation)
+		}
+		if err == nil {
+			operations = append(operations, operation)
+		}
+	}
+	return operations
+}
+
+// LookUpKnownIDs is that of client.Client.
+func (n *localNode) LookUpKnownIDs(ctx context.Context, ids []string) (client.IDList, error) {
+	known, states, err := n.findKnownIDs(ids)
+	known.Operations = n.describeKnownStates(ctx, states, true)
+	return known, err
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -25,9 +26,20 @@ type EventStream struct {
 	Messages []client.EventMessage `json:"messages" proto:"1" doc:"The stream has no end, so decode one element at a time."`
 }
 
+// StatementResponse is the protobuf response of a statement. The length of its field reveals a truncation.
+type StatementResponse struct {
+	Statement client.Statement `json:"statement" proto:"1"`
+}
+
+// IDListResponse is the protobuf response of /v1/transfers/known.
+type IDListResponse struct {
+	List client.IDList `json:"list" proto:"1"`
+}
+
 // DescribeProtobuf returns the .proto file of the bodies.
 func DescribeProtobuf() string {
-	bodies := []any{client.BulkRequest{}, client.BulkAcceptanceRequest{}, client.BulkRefusalRequest{}, client.Results{}, IndexedResults{}, EventStream{}}
+	bodies := []any{client.BulkRequest{}, client.BulkAcceptanceRequest{}, client.BulkRefusalRequest{},
+		client.Results{}, IndexedResults{}, EventStream{}, StatementResponse{}, IDListResponse{}}
 	return "// The bodies with the media type " + protobuf.MediaType + ". Each field means what its JSON field means.\n" +
 		"syntax = \"proto3\";\n\npackage lindqvist.v1;\n\nimport \"google/protobuf/timestamp.proto\";\n" + protobuf.DescribeMessages(bodies...)
 }
@@ -52,6 +64,18 @@ func newNegotiatedStream(writer http.ResponseWriter, request *http.Request, cont
 	stream := newResponseStream(writer, protobufContentType)
 	stream.isProtobuf = true
 	return stream
+}
+
+// encodeNegotiated appends document to buffer as JSON or, if request prefers that, as a protobuf list with one item.
+func encodeNegotiated(buffer *bytes.Buffer, request *http.Request, document any) (contentType []string, _ error) {
+	stream := responseStream{Buffer: buffer}
+	if listsProtobuf(request, "Accept") {
+		stream.appendProtobufItem(document)
+		return protobufContentType, stream.err
+	}
+	stream.appendJSON(document)
+	stream.WriteByte('\n')
+	return jsonContentType, stream.err
 }
 
 // appendProtobufItem is appendJSON for one element of a protobuf list.

@@ -98,7 +98,10 @@ func (s *server) listLedgerRoutes() []route {
 			handle:          s.getTransfer, response: client.Operation{}, otherMediaTypes: xmlContentType,
 			parameters: append([]queryParameter{{"format", huma.TypeString, "`json`, or `pacs.008` for a final or reserved transfer."}}, responseParameters...)},
 		{id: "filterKnownIDs", method: http.MethodGet, path: "/v1/transfers/known", summary: "Remove from a list of the member's IDs those whose look-up gives 404",
-			handle: s.filterKnownIDs, requiredParameter: "ids", parameters: []queryParameter{{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."}}, response: client.IDList{}},
+			handle: s.filterKnownIDs, requiredParameter: "ids", response: client.IDList{}, protobufResponse: IDListResponse{}, parameters: []queryParameter{
+				{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."},
+				{"include_operations", huma.TypeBoolean, "Adds the result of each successful look-up."},
+			}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, response: receiptbuilder.Document{}, parameters: append([]queryParameter{
 				{"position", huma.TypeInteger, "Selects an entry of an ID that was retried before protocol version 4. The default is its outcome."},
@@ -127,7 +130,7 @@ func (s *server) listLedgerRoutes() []route {
 				{"Checkpoint-Is-Current", huma.TypeBoolean, "With format=csv: whether that checkpoint is current."},
 				{"Period-Is-Closed", huma.TypeBoolean, "With format=csv: whether the period can gain no more entries."},
 			},
-			handle: s.readStatement, class: classHistory, response: client.Statement{}, otherMediaTypes: []string{"text/csv", xmlContentType[0]}, parameters: []queryParameter{
+			handle: s.readStatement, class: classHistory, response: client.Statement{}, protobufResponse: StatementResponse{}, otherMediaTypes: []string{"text/csv", xmlContentType[0]}, parameters: []queryParameter{
 				{"from", huma.TypeString, "The first ledger time, in RFC 3339."},
 				{"to", huma.TypeString, "The ledger time before which the statement ends."},
 				{"cursor", huma.TypeString, "The previous page's next_cursor."}, limitParameter, omitMemosParameter,

@@ -41,7 +41,7 @@ func (s *server) streamStatementMessage(request *http.Request, writer http.Respo
 			for index := 0; index < len(page.Lines) && err == nil; index++ {
 				var entry *iso20022.StatementEntry
 				if entry, err = s.describeStatementLine(&page.Lines[index], page.Currency, query.omitMemos); err == nil {
-					err = document.WriteEntry(entry)
+					stream.Write(document.AppendEntry(stream.AvailableBuffer(), entry))
 				}
 			}
 			return err
