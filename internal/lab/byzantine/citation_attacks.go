@@ -54,6 +54,11 @@ var citationAttacks = map[string]behavior{
 	"sync-threshold-split":    thresholdAttack | splitInventory,
 	"sync-threshold-regional": thresholdAttack | fullInventory | falseRegionReports,
 	"sync-variant":            thresholdAttack | fullInventory | variantToOthers,
+
+	// These also have inventoryForgers.
+	"split-acknowledgments":       thresholdAttack | echoedPreferences | falseRepairRoots,
+	"alternating-acknowledgments": obstruction | echoedPreferences | flipAnchors | splitPreferences | falseRepairRoots,
+	"two-majorities":              echoAttack | largeBlocks | falseRepairRoots,
 }
 
 // deliverAgainstCitations reports whether one of the tactics above has delivered block.
