@@ -37,3 +37,7 @@ The build is commit db096901, which still has the stacked liveness modes.
   use for a contested block. We infer a cycle: late blocks cause redundancy, which makes blocks later.
 - **A producer's burst overflows its own interface.** That queue of 2,000 packets dropped about 2% of all packets, which accounts for the 5.5% of the datagrams that were lost.
   One sampled node had measured 1.8 Gbit/s on its idle uplink, which the tunnel does not sustain beside a busy node.
+
+## With acknowledged citations
+
+The next question is whether that build, which has no redundant coding, ends the cycle on the same layout, and what a crashed or lying third costs it.
