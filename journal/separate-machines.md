@@ -41,3 +41,18 @@ The build is commit db096901, which still has the stacked liveness modes.
 ## With acknowledged citations
 
 The next question is whether that build, which has no redundant coding, ends the cycle on the same layout, and what a crashed or lying third costs it.
+
+Commit 9e661b5e ran on 50 other machines of the same kind, once per row, at 8,000/s unless stated. On `harsh`, the network itself dropped 5% of the packets between regions.
+
+| Scenario | p50, s | p99 of the worst region, s | Bytes per payload byte | Uncited tips |
+|---|---|---|---|---|
+| `steady` | 0.80 | 1.60 | 1.85 | 3.5% |
+| `crash` | 0.96 | 1.99 | 1.88 | 0.3% |
+| `byzantine` | 1.75 | 4.72 | 2.75 | 50% |
+| `steady` at 16,000/s | 2.32 | 17.8, and 727 refused | 2.46 | 42% |
+| `harsh-crash` | 2.48 | 6.43 | 2.21 | 22% |
+| `harsh-byzantine` | 5.09 | 13.8 | 3.60 | 82% |
+| `harsh-byzantine`, `echoed-threshold` | | 27% refused, and the history check did not complete | | 87% |
+
+The cycle has ended, and the datagrams' loss in `steady` fell from 5.5% to 0.5%. Shard repair now multiplies the traffic instead. Beside a crashed third on `harsh`,
+14,000 requests caused 4.6 GB of shards and gave 208 blocks. Under `echoed-threshold`, repairs were 35 GB and pulls 21 GB, beside 40 GB of regular shards.
