@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 )
 
 // CodeEqualPayment is the Problem.Code of a transfer or return that equals an earlier payment under another ID.
@@ -52,15 +53,15 @@ type EqualPaymentList struct {
 func (c *Client) FindEqualPayments(ctx context.Context, transfers []TransferRequest) (payments []EqualPayment, _ error) {
 	maxLength := MaxBulkTransferCount
 	for firstIndex, endIndex := 0, 0; firstIndex < len(transfers); firstIndex = endIndex {
-		body := []byte(`{"transfers":[`)
+		var body []byte
 		for ; endIndex < min(len(transfers), firstIndex+maxLength) && len(body) < maxCheckBodyBytes; endIndex++ {
-			item, err := encodeBody(&transfers[endIndex])
-			if err != nil {
-				return nil, err
+			var err error
+			if body, err = protobuf.AppendItem(body, &transfers[endIndex]); err != nil {
+				return nil, fmt.Errorf("%w: %w", errEncoding, err)
 			}
-			body = append(append(body, item...), ',')
 		}
-		list, err := fetchJSON[EqualPaymentList](ctx, c, request{path: "/v1/transfers/equal", body: append(body[:len(body)-1], "]}"...)})
+		// Every node with this route takes protobuf.
+		list, err := fetchJSON[EqualPaymentList](ctx, c, request{path: "/v1/transfers/equal", body: body, contentType: protobuf.MediaType})
 		if HasCode(err, CodeRequestTooLarge) && endIndex-firstIndex > 1 { // A proxy has a lower limit.
 			maxLength, endIndex = (endIndex-firstIndex)/2, firstIndex
 			continue

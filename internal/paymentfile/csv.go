@@ -48,6 +48,7 @@ func (p *parser) parseCSV(data []byte) {
 		return
 	}
 	reader.DecimalSeparator = p.options.DecimalSeparator
+	p.Payments = make([]Payment, 0, min(bytes.Count(data, []byte("\n")), MaxPaymentCount))
 	for rowCount := 0; ; rowCount++ {
 		switch row, err := reader.ReadRow(); {
 		case errors.Is(err, io.EOF):

@@ -3,6 +3,7 @@
 package paymentfile
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -130,14 +131,17 @@ func ReadFile(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	sizeErr := fmt.Errorf("%s exceeds the maximum size of %d MiB; split it", path, MaxSizeBytes>>20)
+	var data bytes.Buffer
 	if info, err := file.Stat(); err == nil && info.Size() > MaxSizeBytes {
 		return nil, sizeErr
+	} else if err == nil {
+		data.Grow(int(info.Size()) + bytes.MinRead)
 	}
-	data, err := io.ReadAll(io.LimitReader(file, MaxSizeBytes+1))
-	if len(data) > MaxSizeBytes {
+	_, err = data.ReadFrom(io.LimitReader(file, MaxSizeBytes+1))
+	if data.Len() > MaxSizeBytes {
 		return nil, sizeErr
 	}
-	return data, err
+	return data.Bytes(), err
 }
 
 // parseFile validates a whole file for the member whose node returned network. It tells the formats

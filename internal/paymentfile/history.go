@@ -65,20 +65,25 @@ func loadReference(ctx context.Context, reader attemptReader, reference string, 
 	} else if hasAttempt(h.rows) {
 		return h, h.loadRows(ctx, rowCount)
 	}
-	for len(h.rows) < rowCount {
-		h.rows = append(h.rows, attempts{firstID: h.ids.deriveRowID(len(h.rows)+1, 0)})
-	}
+	h.addRows(rowCount)
 	return h, nil
+}
+
+// addRows extends h.rows to rowCount with rows that have no attempt, and returns their IDs.
+func (h *referenceHistory) addRows(rowCount int) []string {
+	ids := make([]string, max(0, rowCount-len(h.rows)))
+	h.rows = slices.Grow(h.rows, len(ids))
+	for offset := range ids {
+		ids[offset] = h.ids.deriveRowID(len(h.rows)+1, 0)
+		h.rows = append(h.rows, attempts{firstID: ids[offset]})
+	}
+	return ids
 }
 
 // loadRows extends h.rows to rowCount.
 func (h *referenceHistory) loadRows(ctx context.Context, rowCount int) error {
-	var ids []string
 	loadedCount := len(h.rows)
-	for len(h.rows) < rowCount {
-		id := h.ids.deriveRowID(len(h.rows)+1, 0)
-		ids, h.rows = append(ids, id), append(h.rows, attempts{firstID: id})
-	}
+	ids := h.addRows(rowCount)
 	return h.reader.visitKnownIDs(ctx, ids, func(ctx context.Context, offset int, first *client.Operation) error {
 		retries, err := h.reader.followRetries(ctx, first.RetryID)
 		if err != nil {

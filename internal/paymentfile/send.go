@@ -40,22 +40,26 @@ type chunk struct {
 
 // splitIntoChunks divides the payments that have no terminal status.
 func (p *Plan) splitIntoChunks() (chunks []*chunk, _ error) {
+	// A proxy can get the JSON form, which is the larger one.
+	sizes, errs := make([]int, len(p.Results)), make([]error, len(p.Results))
+	p.file.options.runInParallel(len(p.Results), func(index int) {
+		if p.Results[index].isOpen() {
+			encoded, err := json.Marshal(&p.requests[index])
+			sizes[index], errs[index] = len(encoded), err
+		}
+	})
 	var current *chunk
 	for index := range p.Results {
 		if !p.Results[index].isOpen() {
 			continue
 		}
-		encoded, err := json.Marshal(&p.requests[index])
-		if err != nil {
-			return nil, err
-		}
-		if current == nil || len(current.indexes) == maxChunkLength || current.sizeBytes+len(encoded) > maxChunkSizeBytes {
+		if current == nil || len(current.indexes) == maxChunkLength || current.sizeBytes+sizes[index] > maxChunkSizeBytes {
 			current = &chunk{finished: make(chan struct{})}
 			chunks = append(chunks, current)
 		}
-		current.indexes, current.sizeBytes = append(current.indexes, index), current.sizeBytes+len(encoded)
+		current.indexes, current.sizeBytes = append(current.indexes, index), current.sizeBytes+sizes[index]
 	}
-	return chunks, nil
+	return chunks, cmp.Or(errs...)
 }
 
 // ReplanError is the error of NewPlan for a plan that Send built again after a concurrent run. No payment was sent.

@@ -41,12 +41,15 @@ func IsXML(data []byte) bool {
 
 // Parse reads the one pacs.008, pacs.004 or camt.056 in data, whatever its version, prefixes and envelope. It
 // does not check the totals. An error is an *Error.
-func Parse(data []byte) (*Message, error) {
+func Parse(data []byte) (*Message, error) { return parseDocument(data, true) }
+
+// parseDocument has the same result for each value of readsPlainXML.
+func parseDocument(data []byte, readsPlainXML bool) (*Message, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
 		return nil, NewError("FF01", "decode text: %v", err)
 	}
-	p := parser{source: &tokenSource{text: text}, isDecoded: !bytes.Equal(text, data), stack: make([]openElement, 1)}
+	p := parser{source: &tokenSource{text: text}, isDecoded: !bytes.Equal(text, data), stack: make([]openElement, 1), readsPlainXML: readsPlainXML}
 	p.maxNamespaceSizeBytes = len(text) + spareNamespaceSizeBytes
 	p.decoder = xml.NewDecoder(p.source)
 	p.decoder.CharsetReader = p.decodeCharset
@@ -77,10 +80,16 @@ func (m *Message) readHeaders() error {
 type tokenSource struct {
 	text                []byte
 	offset, tokenOffset int
+	// pendingLineCount line feeds precede the byte at offset, instead of the content that plainXMLReader has read.
+	pendingLineCount int
 }
 
 // ReadByte implements io.ByteReader, so that the decoder does not read ahead.
 func (s *tokenSource) ReadByte() (byte, error) {
+	if s.pendingLineCount > 0 {
+		s.pendingLineCount--
+		return '\n', nil
+	}
 	if s.offset == len(s.text) {
 		return 0, io.EOF
 	}
@@ -108,11 +117,13 @@ type openElement struct {
 }
 
 type parser struct {
-	source    *tokenSource
-	decoder   *xml.Decoder
-	isDecoded bool // Whether source is known to be UTF-8.
-	message   Message
-	buffer    []byte // Is reused to encode each transaction.
+	source        *tokenSource
+	decoder       *xml.Decoder
+	isDecoded     bool // Whether source is known to be UTF-8.
+	message       Message
+	buffer        []byte // Is reused to encode each transaction.
+	readsPlainXML bool
+	plainReader   plainXMLReader
 	// originalGroup describes the original message of the transactions that follow.
 	originalGroup *Element
 	// underlyingStartCount is the number of transactions before the open Undrlyg element.
@@ -208,6 +219,9 @@ func (p *parser) startElement(start xml.StartElement) error {
 		current.text = p.stack[:len(p.stack)+1][len(p.stack)].text[:0]
 	}
 	p.stack = append(p.stack, current)
+	if p.readsPlainXML && parent.hasSections && start.Name.Local == p.message.messageType.transaction {
+		p.readPlainTransaction(current.element)
+	}
 	return nil
 }
 

@@ -29,7 +29,7 @@ func newPlainDecoder(text string) plainDecoder {
 	if !utf8.ValidString(text) {
 		return plainDecoder{}
 	}
-	capacity := strings.Count(text, `":`) + 1
+	capacity := strings.Count(text, ":") + 1
 	return plainDecoder{text, make([]Element, 0, capacity), make([]*Element, 0, capacity)}
 }
 
@@ -80,10 +80,11 @@ func (d *plainDecoder) skipByte(expected byte) bool {
 func (d *plainDecoder) readString() (_ string, isValid bool) {
 	text, hasEscape := d.remainder, false
 	for index := 1; index < len(text) && text[0] == '"' && text[index] >= ' '; index++ {
-		if text[index] == '\\' {
+		switch text[index] {
+		case '\\':
 			hasEscape = true
 			index++
-		} else if text[index] == '"' {
+		case '"':
 			if d.remainder = text[index+1:]; !hasEscape {
 				return text[1:index], true
 			}
@@ -109,7 +110,8 @@ func (d *plainDecoder) readElement(name string, depth int) *Element {
 		d.elements = make([]Element, 0, maxPlainMemberCount)
 	}
 	d.elements = d.elements[:len(d.elements)+1]
-	element, isValid := &d.elements[len(d.elements)-1], false
+	element := &d.elements[len(d.elements)-1]
+	var isValid bool
 	if element.Name = name; d.skipByte('{') {
 		isValid = depth < maxPlainDepth && d.readMembers(element, depth+1)
 	} else {

@@ -2,7 +2,6 @@ package clientcommands_test
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -67,15 +65,9 @@ func TestEachRequestOfAFileFollowsThePreviousOne(t *testing.T) {
 	var requestCount atomic.Int64
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/transfers/bulk" {
-			body, err := io.ReadAll(request.Body)
 			var bulk client.BulkRequest
-			decode := json.Unmarshal
-			if request.Header.Get("Content-Type") == protobuf.MediaType {
-				decode = protobuf.DecodeRequest
-			}
-			assert.NoError(t, cmp.Or(err, decode(body, &bulk)))
+			assert.NoError(t, json.Unmarshal([]byte(readBody(request)), &bulk))
 			assert.Equal(t, *lastID.Swap(&bulk.Transfers[len(bulk.Transfers)-1].ID), request.URL.Query().Get("after"))
-			request.Body = io.NopCloser(bytes.NewReader(body))
 			requestCount.Add(1)
 		}
 		ledger.Nodes[0].Handler.ServeHTTP(writer, request)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -43,9 +44,14 @@ func formatRows(amounts ...string) string {
 	return payrollHeader + "usd,member-001,usd," + strings.Join(amounts, ",USD,\nusd,member-001,usd,") + ",USD,\n"
 }
 
+// readBody returns the JSON form of the body of request, and leaves that body readable.
 func readBody(request *http.Request) string {
 	body, _ := io.ReadAll(request.Body) // The node refuses a truncated body.
 	request.Body = io.NopCloser(bytes.NewReader(body))
+	var bulk client.BulkRequest
+	if request.Header.Get("Content-Type") == protobuf.MediaType && protobuf.DecodeRequest(body, &bulk) == nil {
+		body, _ = json.Marshal(bulk) // Every protobuf request has a JSON form.
+	}
 	return string(body)
 }
 
@@ -59,6 +65,7 @@ func hideOperations(t *testing.T, node *apitest.Node, ids ...string) {
 		for _, id := range ids {
 			if !hasCaughtUp.Load() {
 				request.URL.Path = strings.Replace(request.URL.Path, id, uuid.NewString(), 1)
+				request.URL.RawQuery = strings.Replace(request.URL.RawQuery, id, uuid.NewString(), 1)
 			}
 		}
 		node.Handler.ServeHTTP(writer, request)
