@@ -31,7 +31,6 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 ## Network
 
 - [Peer transport](transport.md)
-- [Work that is not merged](unmerged-work.md)
 - [Datagrams with parity on long paths](datagrams.md)
 - [The rate of datagrams](datagram-rate-control.md)
 - [Measuring the uplink with packet trains](uplink-trains.md)
@@ -84,6 +83,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Quotas of entries and memory](ledger-quotas.md)
 - [Memo envelope](memo-envelope.md)
 - [Detached memos](detached-memos.md)
+- [Subscribers](subscribers.md)
 - [Memos are not padded](memo-padding.md)
 - [Receipt format](receipt-format.md)
 - [Replaying the log without blocks](audit-replay.md)

@@ -89,6 +89,11 @@ func decodeBatches(header *Header, body []byte, readBatch func(*codec.Reader) *B
 
 // CollectSignatures implements Signed.
 func (b *Block) CollectSignatures(checks *SignatureChecks) error {
+	return b.collectSignatures(checks, func(*Batch) bool { return true })
+}
+
+// collectSignatures runs the stateless checks of every batch, and adds the signatures of those that isVerified selects.
+func (b *Block) collectSignatures(checks *SignatureChecks, isVerified func(*Batch) bool) error {
 	if err := b.Header.CollectSignatures(checks); err != nil {
 		return err
 	}
@@ -104,8 +109,12 @@ func (b *Block) CollectSignatures(checks *SignatureChecks) error {
 		if signatureCount += batch.CountSignatures(); signatureCount > limits.SignatureCount {
 			return fmt.Errorf("block %s exceeds max_block_signatures %d", b.Hash, limits.SignatureCount)
 		}
+		previousCount := len(checks.entries)
 		if err := batch.CollectSignatures(checks); err != nil {
 			return err
+		}
+		if !isVerified(batch) {
+			checks.entries = checks.entries[:previousCount]
 		}
 	}
 	return nil

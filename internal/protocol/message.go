@@ -11,17 +11,18 @@ type MessageType uint8
 
 // The first message type of each package's range. A range has 16 types.
 const (
-	FirstFinalityMessageType   MessageType = 16
-	FirstSubmissionMessageType MessageType = 32
-	FirstFetchMessageType      MessageType = 48
-	FirstBroadcastMessageType  MessageType = 64
-	FirstSnapshotMessageType   MessageType = 80
-	FirstBackfillMessageType   MessageType = 96
-	FirstTokenMessageType      MessageType = 112
-	FirstHealthMessageType     MessageType = 144
-	FirstOutboxMessageType     MessageType = 176
-	FirstRepairMessageType     MessageType = 192
-	FirstArchiveMessageType    MessageType = 224
+	FirstFinalityMessageType     MessageType = 16
+	FirstSubmissionMessageType   MessageType = 32
+	FirstFetchMessageType        MessageType = 48
+	FirstBroadcastMessageType    MessageType = 64
+	FirstSnapshotMessageType     MessageType = 80
+	FirstBackfillMessageType     MessageType = 96
+	FirstTokenMessageType        MessageType = 112
+	FirstHealthMessageType       MessageType = 144
+	FirstOutboxMessageType       MessageType = 176
+	FirstRepairMessageType       MessageType = 192
+	FirstSubscriptionMessageType MessageType = 208
+	FirstArchiveMessageType      MessageType = 224
 )
 
 // GetRange returns the first message type of t's range.

@@ -19,12 +19,15 @@ const (
 	signatureBurst        = 4 * time.Second
 	// maxExpectedResponses bounds the credit that pending requests leave with a peer.
 	maxExpectedResponses = 512
+	// A peer's responses may exceed the plausible size of a block by excessBytesPerSecond, after one block of any size.
+	excessBytesPerSecond = 1 << 20
 )
 
 // peerAllowance is what one peer may still make this node verify.
 type peerAllowance struct {
 	epoch             *protocol.Epoch // The limits derive from it.
 	votes, batches    *rate.Limiter
+	excessBytes       *rate.Limiter
 	expectedResponses *atomic.Int32
 }
 
@@ -46,7 +49,7 @@ func (a *allowances) getAllowance(peer protocol.MemberIndex) *peerAllowance {
 	maxSignatureCount := epoch.GetBlockLimits(a.network.Timing).SignatureCount
 	batchesPerSecond := maxSignatureCount * epoch.Parameters.ProducersPerSlot * 1000 / (2 * len(epoch.Producers) * int(a.network.Timing.SlotMs))
 	allowance := &peerAllowance{
-		epoch: epoch, expectedResponses: &atomic.Int32{},
+		epoch: epoch, expectedResponses: &atomic.Int32{}, excessBytes: rate.NewLimiter(excessBytesPerSecond, epoch.GetGrownBlockLimits(a.network.Timing, protocol.MaxBlockGrowthPercent).SizeBytes),
 		votes:   newSignatureLimiter(votesPerSecond+certificatesPerSecond*epoch.Quorum, 0),
 		batches: newSignatureLimiter(max(batchesPerSecond, minBatchesPerSecond), maxSignatureCount),
 	}

@@ -29,6 +29,7 @@ type Consensus struct {
 	machine consensus.Machine // The core, unless a hook wraps it.
 	epoch   *protocol.Epoch
 
+	hasGainedRole bool
 	committedSlot protocol.Slot
 	advancedAt    time.Time
 	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
@@ -62,6 +63,10 @@ func newConsensus(replica *Replica, config Config, stored consensus.StoredState)
 func (c *Consensus) ApplyEvent(now time.Time, event consensus.Event) {
 	switch event := event.(type) {
 	case consensus.CommitEvent:
+		if c.replica.peers.isRoleGained(event.Commit) {
+			c.hasGainedRole = true
+			return
+		}
 		c.committedSlot = event.Certificate.Checkpoint.Slot
 		c.queueMeter.finishCommit(now)
 	case consensus.MessageEvent:
@@ -93,9 +98,15 @@ type Progress struct {
 
 // Advance runs what is due, and starts the resulting writes and sends. After an error the node must stop.
 func (c *Consensus) Advance(now time.Time) (Progress, error) {
+	if c.hasGainedRole {
+		return Progress{}, ErrRoleGained
+	}
 	c.resumedAt = c.getResumeTime(now)
 	c.advancedAt = now
 	output, err := c.machine.Advance(now)
+	if err == nil {
+		err = c.replica.peers.blockVerifier.checkCommits(output.Commits)
+	}
 	if err != nil {
 		return Progress{}, err
 	}
@@ -111,6 +122,7 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 	for _, block := range output.AcceptedBlocks {
 		r.peers.repairer.AddBlock(block)
 	}
+	r.peers.updateSubscriptions(&output, c.core.IsLagging())
 	if notice := c.lagNotifier.takeDueNotice(now, c.config.Network.GetPeerEpoch(), c.core.IsLagging()); len(notice.Recipients) > 0 {
 		r.send(notice)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/subscription"
 )
 
 // Frame is a peer's message before decoding, which the replica skips for a frame that it does not
@@ -45,6 +46,8 @@ func (f EncodedFrame) DecodeMessage() (protocol.Message, error) {
 			return protocol.DecodeMessage(f.Type, f.Payload, readLagNotice)
 		}
 		return finality.DecodeMessage(f.Type, f.Payload)
+	case protocol.FirstSubscriptionMessageType:
+		return subscription.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstRepairMessageType:
 		return repair.DecodeMessage(f.Type, f.Payload)
 	case protocol.FirstSubmissionMessageType:
@@ -59,6 +62,9 @@ func (f EncodedFrame) DecodeMessage() (protocol.Message, error) {
 func IsBulk(message protocol.Message) bool {
 	if response, isResponse := message.(*catchup.EncodedBlockResponse); isResponse {
 		message = response.Request
+	}
+	if response, isFiltered := message.(*catchup.FilteredBlockResponse); isFiltered {
+		return response.IsBulk
 	}
 	request, isRequest := message.(*catchup.BlockRequest)
 	return isRequest && request.IsBulk

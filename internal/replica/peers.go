@@ -15,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/subscription"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/votefilter"
 )
 
@@ -40,6 +41,10 @@ type peerHandler struct {
 	broadcaster *broadcast.Broadcaster
 	repairer    *repair.Repairer
 	deferred    *deferredFrames
+
+	blockVerifier      blockVerifier
+	subscriptionServer *subscription.Server
+	subscriptionClient *subscription.Client
 }
 
 func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
@@ -48,6 +53,7 @@ func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
 		network: network, self: config.Core.Self, driver: driver, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		allowances: allowances{network: network, byPeer: map[protocol.MemberIndex]*peerAllowance{}},
 		voteFilter: votefilter.New(network, protocol.VerifyAll), deferred: newDeferredFrames(),
+		blockVerifier: blockVerifier{network: network, sampleSecret: config.SampleSecret, forgedBlocks: map[protocol.MemberIndex][]protocol.Hash{}},
 	}
 	h.voteBatcher = votefilter.NewBatcher(votefilter.BatcherConfig{
 		Filter: h.voteFilter, Deliver: h.deliverMessage, RunAfter: func(delay time.Duration, run func()) { driver.StartTimer(delay, run) },
@@ -55,17 +61,18 @@ func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
 	h.broadcaster = broadcast.New(broadcast.Config{
 		Network: network, Self: h.self, Signer: config.Core.Signer, Peers: config.Core.Peers, Send: send,
 		GetTime: driver.GetTime, StartTimer: driver.StartTimer, Coder: config.Coder, RunReconstruction: config.RunReconstruction,
-		Deliver: h.deliverBlock, Announce: h.announceBlock, Registerer: config.Registerer, Logger: h.logger,
+		Deliver: h.deliverBroadcastBlock, Announce: h.announceBlock, Registerer: config.Registerer, Logger: h.logger,
 	})
 	h.repairer = repair.New(repair.Config{
 		Network: network, Self: h.self, Peers: config.Core.Peers, GetTime: driver.GetTime, Send: send,
 		ReadBlock: func(hash protocol.Hash) (*protocol.Block, error) { return config.Core.Blocks.ReadBlock(hash) },
 		StartTask: func(run func()) { driver.StartTimer(0, run) }, RunCoding: config.RunReconstruction,
 		Deliver: func(block *protocol.Block, holders []protocol.MemberIndex) {
-			h.deliverHeldBlock(holders[0], block, holders)
+			h.deliverHeldBlock(holders[0], block, holders, nil)
 		},
 		CountDrop: driver.CountDrop, Coder: config.RepairCoder, Registerer: config.Registerer,
 	})
+	h.openSubscriptions(config, send)
 	return h
 }
 
@@ -101,7 +108,13 @@ func (h *peerHandler) handleFrame(arrivalTime time.Time, from protocol.MemberInd
 func (h *peerHandler) handleMessage(from protocol.MemberIndex, message protocol.Message) error {
 	switch message.GetType().GetRange() {
 	case protocol.FirstBroadcastMessageType:
+		if h.isSubscriber() { // A Byzantine producer could otherwise make it fetch what no holder has accepted.
+			h.driver.CountDrop(dropUnrequested)
+			return nil
+		}
 		return h.broadcaster.HandleMessage(from, message)
+	case protocol.FirstSubscriptionMessageType:
+		return h.handleSubscriptionMessage(from, message)
 	case protocol.FirstRepairMessageType:
 		return h.repairer.HandleMessage(from, message)
 	case protocol.FirstFinalityMessageType:
@@ -120,6 +133,9 @@ func (h *peerHandler) handleFetchMessage(from protocol.MemberIndex, message prot
 		h.driver.EnqueueRequest(from, message)
 		return nil
 	}
+	if message.GetType() == catchup.TypeFilteredBlockResponse {
+		return h.handleSubscriptionMessage(from, message)
+	}
 	response, isBlock := message.(*catchup.BlockResponse)
 	if !isBlock {
 		return h.verifyAndDeliver(from, message)
@@ -128,8 +144,21 @@ func (h *peerHandler) handleFetchMessage(from protocol.MemberIndex, message prot
 	if err := h.network.Verify(response.Header); err != nil {
 		return err
 	}
-	h.deliverBlock(from, response.Block)
+	if h.admitResponseSize(from, response.Header) {
+		h.deliverBlock(from, response.Block)
+	}
 	return nil
+}
+
+// admitResponseSize limits the uncertified bodies that are probably too large. Each would take a verification and a write before the DAG refuses it.
+func (h *peerHandler) admitResponseSize(from protocol.MemberIndex, header *protocol.Header) bool {
+	limiter := h.allowances.getAllowance(from).excessBytes
+	excessBytes := int(header.BodySizeBytes) - h.broadcaster.GetPlausibleLimits(h.network.GetCurrentEpoch()).SizeBytes
+	isAdmitted := excessBytes <= 0 || limiter.AllowN(h.driver.GetTime(), min(excessBytes, limiter.Burst()))
+	if !isAdmitted {
+		h.driver.CountDrop(dropOversized)
+	}
+	return isAdmitted
 }
 
 // verifyWithinLimit drops message if limiter does not cover its signatures.
@@ -155,23 +184,35 @@ func (h *peerHandler) verifyAndDeliver(from protocol.MemberIndex, message protoc
 	if err := h.voteFilter.VerifyAll(messages)[0]; err != nil {
 		return err
 	}
+	if message, hasCertificates := messages[0].(*finality.CertificateMessage); hasCertificates {
+		for _, certificate := range message.Certificates {
+			h.subscriptionServer.AddCertificate(certificate)
+		}
+	}
 	h.deliverMessage(from, messages[0])
 	return nil
 }
 
 func (h *peerHandler) deliverBlock(from protocol.MemberIndex, block *protocol.Block) {
-	h.deliverHeldBlock(from, block, nil)
+	h.deliverHeldBlock(from, block, nil, nil)
+}
+
+func (h *peerHandler) deliverBroadcastBlock(from protocol.MemberIndex, block *protocol.Block) {
+	h.deliverHeldBlock(from, block, nil, h.subscriptionServer.AddReceivedBlock)
 }
 
 // deliverHeldBlock verifies a block whose header is verified. An invalid one is its producer's fault.
-func (h *peerHandler) deliverHeldBlock(from protocol.MemberIndex, block *protocol.Block, holders []protocol.MemberIndex) {
+// forward, unless nil, receives a valid one before Consensus, whose queue may be full.
+func (h *peerHandler) deliverHeldBlock(from protocol.MemberIndex, block *protocol.Block, holders []protocol.MemberIndex, forward func(*protocol.Block)) {
 	receivedAt := h.driver.GetTime()
 	if h.driver.HasRecentBlock(block.Hash) {
 		h.driver.CountDrop(dropDuplicateBlock)
-	} else if err := h.network.Verify(block); err != nil {
+	} else if err := h.blockVerifier.verifyBlock(block, h.getMember()); err != nil {
 		h.logger.Debug("invalid block", "producer", block.Producer, "slot", block.Slot, "error", err)
 		h.driver.EnqueuePeerEvent(consensus.InvalidBlockEvent{Hash: block.Hash})
 		return
+	} else if forward != nil {
+		forward(block)
 	}
 	h.driver.EnqueuePeerEvent(consensus.MessageEvent{From: from, Message: protocol.AssumeVerified(&catchup.BlockResponse{Block: block}), ReceivedAt: receivedAt, Holders: holders})
 }

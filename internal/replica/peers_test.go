@@ -34,7 +34,7 @@ func (*recordingDriver) HasRecentBlock(protocol.Hash) bool { return false }
 
 func (d *recordingDriver) CountDrop(reason string) { d.drops = append(d.drops, reason) }
 
-// testHandler is the peer handler of a plain member, with real encodings and signatures.
+// testHandler is the peer handler of a producer that is no signer, with real encodings and signatures.
 type testHandler struct {
 	*peerHandler
 	*recordingDriver
@@ -42,8 +42,10 @@ type testHandler struct {
 
 const senderIndex = 1
 
-func newTestHandler() testHandler {
-	network := protocol.NewNetwork(protocoltest.NewFixture(5, 4, 4).Genesis)
+func newTestHandler() testHandler { return newTestHandlerOf(protocoltest.NewFixture(5, 5, 4)) }
+
+func newTestHandlerOf(fixture *protocoltest.Fixture) testHandler {
+	network := protocol.NewNetwork(fixture.Genesis)
 	driver := &recordingDriver{now: network.StartTime}
 	return testHandler{newPeerHandler(Config{Core: consensus.Config{Network: network, Self: 4}, Driver: driver}, nil), driver}
 }
@@ -74,7 +76,7 @@ func (h testHandler) signBlock(t *testing.T, headerMask, batchMask byte) *protoc
 	if err != nil {
 		t.Fatal(err)
 	}
-	header := protocol.Header{Producer: h.network.GetCurrentEpoch().GetSlotProducers(1)[0], Slot: 1, PreferredStride: 1, Parents: []protocol.Hash{h.network.GenesisHash}}
+	header := protocol.Header{Producer: h.network.GetCurrentEpoch().GetSlotProducers(1)[1], Slot: 1, PreferredStride: 1, Parents: []protocol.Hash{h.network.GenesisHash}}
 	return protocol.SignBlock(h.network.GenesisHash, flippingSigner{protocoltest.GetSigner(header.Producer, "consensus"), headerMask}, header, []*protocol.Batch{batch})
 }
 

@@ -60,6 +60,8 @@ type Config struct {
 	Core   consensus.Config
 	Driver Driver
 	Hooks  Hooks
+	// SampleSecret is random. It selects the batches of other members that a subscriber verifies.
+	SampleSecret [16]byte
 	// RunReconstruction is that of broadcast.Config, and RunCoding of repair.Config.
 	RunReconstruction func(run func())
 	// Coder, RepairCoder, Registerer and Logger may be nil.
@@ -84,6 +86,7 @@ type Replica struct {
 
 // New resumes a replica from its stored state.
 func New(config Config, stored consensus.StoredState) (*Replica, error) {
+	config.Core.Blocks = selectBlockStore(config.Core, stored)
 	config.Core.Network = config.Core.Network.Clone()
 	r := &Replica{driver: config.Driver}
 	r.currentPeers = &currentPeers{connected: config.Core.Peers, getTime: config.Driver.GetTime}
@@ -111,6 +114,7 @@ func (r *Replica) SendEnvelope(envelope protocol.Envelope) { r.send(envelope) }
 
 // PublishBlock encodes and sends a block from Driver.EnqueuePublication. After an error the node must stop.
 func (r *Replica) PublishBlock(block *protocol.Block) error {
+	defer r.peers.subscriptionServer.AddAcceptedBlock(block)
 	return r.peers.broadcaster.PublishBlock(block)
 }
 
@@ -151,6 +155,7 @@ func (r *Replica) routeEnvelope(envelope protocol.Envelope) {
 		envelope.Recipients = slices.Delete(slices.Clone(envelope.Recipients), index, index+1)
 	}
 	if len(envelope.Recipients) > 0 {
+		envelope.Message = r.peers.filterRequest(envelope.Message)
 		r.peers.allowances.expectResponses(envelope)
 		r.driver.TransmitEnvelope(envelope)
 	}

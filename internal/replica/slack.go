@@ -6,6 +6,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/subscription"
 )
 
 // On a full uplink, messages leave in the order of their send time plus their slack. Unlike a strict priority, that starves none.
@@ -29,7 +30,7 @@ func GetSlack(self protocol.MemberIndex, message protocol.Message) time.Duration
 		return responseSlack
 	case isShard && shard.Producer != self:
 		return relayedShardSlack
-	case isShard && shard.Index >= shard.DataShardCount:
+	case isShard && shard.Index >= shard.DataShardCount, message.GetType() == subscription.TypeBlock:
 		return parityShardSlack
 	case message.GetType() == repair.TypeShard, messageRange == protocol.FirstBroadcastMessageType:
 		return OwnBlockSlack

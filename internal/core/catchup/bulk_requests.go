@@ -39,7 +39,7 @@ func (f *Fetcher) requestBulk(current *pass) {
 		if f.bulkInFlightBytes >= f.getBulkWindowBytes(current.now) || (len(peers) == 0 && !isFromSource && next == nil) {
 			continue
 		}
-		costBytes := max(int(entry.header.BodySizeBytes), minBulkCostBytes)
+		costBytes := max(f.getResponseSizeBytes(entry.header), minBulkCostBytes)
 		if !f.trySpendBackfill(current.now, entry) {
 			continue
 		}
@@ -47,6 +47,8 @@ func (f *Fetcher) requestBulk(current *pass) {
 		switch {
 		case next != nil:
 			peer, next.isAsked = next.member, true
+		case entry.request.attemptCount >= minAnyPeerAttemptCount && entry.request.attemptCount%anyPeerAttemptInterval == 0:
+			peer = f.peers.chooseAnyPeer()
 		case isFromSource:
 			peer = f.peers.chooseForAttempt(entry.sources, entry.request.attemptCount/3)
 		default:

@@ -74,6 +74,8 @@ type pendingBlock struct {
 	hasCertifiedHolders bool
 	// waiters are the pending blocks that wait for this one, as their first missing parent.
 	waiters []*pendingBlock
+	// citedVariants has those of a root's parents that are known to be equivocations.
+	citedVariants map[protocol.Hash]*protocol.Header
 
 	request     request
 	poll        regionalPoll
@@ -208,7 +210,9 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 	case entry == nil && f.Host.HasBlock(header.Hash):
 		return nil
 	}
-	f.recordEvidence(now, header)
+	if f.recordEvidence(now, header); entry != nil && f.IsEquivocation(header) {
+		f.recordCitedEquivocation(now, entry.chargedPeer, header)
+	}
 	isAdmitted := entry != nil && (entry.isCertifiedAncestor || f.admitDependency(now, entry.chargedPeer, header))
 	isRoot := entry == nil && !f.isHistoryOnly && len(f.pending) < maxPendingCount && f.mayBeRoot(now, header)
 	if isRoot {
@@ -234,7 +238,7 @@ func (f *Fetcher) admitHeader(now time.Time, from protocol.MemberIndex, header *
 
 // mayBeRoot reports whether a block is fetched on its producer's word. Any other is accepted only as a dependency.
 func (f *Fetcher) mayBeRoot(now time.Time, header *protocol.Header) bool {
-	return f.isLive(now, header) && !f.IsEquivocator(now, header.Producer) && !f.hasRetiredKey(header)
+	return f.isLive(now, header) && !f.IsEquivocator(now, header.Producer) && !f.hasFaultyCitation(now, header.Producer) && !f.hasRetiredKey(header)
 }
 
 // IsBackfill reports whether a block is too far from the present for broadcast to deliver it.

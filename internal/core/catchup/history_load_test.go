@@ -21,8 +21,18 @@ func (returningRegionView) GetRoundTripTime(member protocol.MemberIndex) (time.D
 }
 
 func TestReturningRegionSpreadsItsRequestsOverMembersWithoutARole(t *testing.T) {
-	const memberCount, signerCount = 400, 100
-	network, chain := protocol.NewNetwork(protocoltest.NewFixture(memberCount, 50, signerCount).Genesis), newGeneratedChain(100)
+	checkRequestSpread(t, protocoltest.NewVersion3Fixture(400, 50, 100), 100, 400)
+}
+
+func TestReturningRegionSpreadsItsRequestsOverHoldersOnly(t *testing.T) {
+	checkRequestSpread(t, protocoltest.NewFixture(400, 50, 100), 0, 100)
+}
+
+// checkRequestSpread requires the requests of a region to be spread evenly over the nodes from firstServer to before endServer.
+func checkRequestSpread(t *testing.T, fixture *protocoltest.Fixture, firstServer, endServer protocol.MemberIndex) {
+	t.Helper()
+	network, chain := protocol.NewNetwork(fixture.Genesis), newGeneratedChain(100)
+	memberCount := protocol.MemberIndex(len(fixture.Genesis.Configuration.Members))
 	response, _, err := NewServer(chain).serveHistory(0)
 	if err != nil {
 		t.Fatal(err)
@@ -40,14 +50,14 @@ func TestReturningRegionSpreadsItsRequestsOverMembersWithoutARole(t *testing.T) 
 			totalCount += blockCount
 		}
 	}
-	const serverCount = (memberCount - signerCount) * 4 / 5
+	serverCount := int(endServer-firstServer) * 4 / 5
 	highestCount, meanCount := slices.Max(slices.Collect(maps.Values(blockCounts))), totalCount/serverCount
 	t.Logf("%d servers, of which the busiest has %d of %d blocks", len(blockCounts), highestCount, totalCount)
 	if highestCount > 3*meanCount {
 		t.Errorf("expected at most %d blocks from one server, actual %d", 3*meanCount, highestCount)
 	}
-	if lowest := slices.Min(slices.Collect(maps.Keys(blockCounts))); lowest < signerCount {
-		t.Errorf("signer %d got a request", lowest)
+	if servers := slices.Sorted(maps.Keys(blockCounts)); servers[0] < firstServer || servers[len(servers)-1] >= endServer {
+		t.Errorf("the nodes %v got requests, expected only %d to %d", servers, firstServer, endServer-1)
 	}
 }
 
@@ -95,3 +105,5 @@ func TestServingRateFollowsTheConditions(t *testing.T) {
 		}
 	}
 }
+
+func (generatedChain) ReadStoredBlock(protocol.Hash) (*protocol.Block, error) { return nil, nil }

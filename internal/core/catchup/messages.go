@@ -32,6 +32,12 @@ const (
 	typeHistoryResponse
 )
 
+// The types of a BlockRequest with IsFiltered, and of its response. They are sent only in protocol version 4.
+const (
+	TypeFilteredBlockRequest = typeHistoryResponse + 1 + iota
+	TypeFilteredBlockResponse
+)
+
 // BlockRequest asks for one response per block, or Unavailable.
 type BlockRequest struct {
 	protocol.Unsigned
@@ -40,6 +46,9 @@ type BlockRequest struct {
 	IsCertifiedAncestor bool
 	// IsBulk marks old blocks, which the server sends at a lower priority and a limited rate.
 	IsBulk bool
+	// IsFiltered asks for FilteredBlockResponse, with the envelopes of Member.
+	IsFiltered bool
+	Member     protocol.MemberIndex
 }
 
 // BlockResponse carries a block whose signatures are verified. Broadcast delivers blocks as this type too.
@@ -102,7 +111,12 @@ type Segment struct {
 type HistoryResponse struct{ Segments []Segment }
 
 // GetType implements protocol.Message.
-func (*BlockRequest) GetType() protocol.MessageType { return typeBlockRequest }
+func (m *BlockRequest) GetType() protocol.MessageType {
+	if m.IsFiltered {
+		return TypeFilteredBlockRequest
+	}
+	return typeBlockRequest
+}
 
 // GetType implements protocol.Message.
 func (*BlockResponse) GetType() protocol.MessageType { return typeBlockResponse }
@@ -141,7 +155,11 @@ func (*HistoryResponse) GetType() protocol.MessageType { return typeHistoryRespo
 
 // AppendTo implements protocol.Message.
 func (m *BlockRequest) AppendTo(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendBool(appendHashes(buffer, m.Hashes), m.IsCertifiedAncestor), m.IsBulk)
+	buffer = codec.AppendBool(codec.AppendBool(appendHashes(buffer, m.Hashes), m.IsCertifiedAncestor), m.IsBulk)
+	if m.IsFiltered {
+		return codec.AppendUint(buffer, m.Member)
+	}
+	return buffer
 }
 
 // AppendTo implements protocol.Message.
@@ -201,8 +219,14 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 
 func readMessage(messageType protocol.MessageType, reader *codec.Reader) protocol.Message {
 	switch messageType {
-	case typeBlockRequest:
-		return &BlockRequest{Hashes: readHashes(reader), IsCertifiedAncestor: reader.ReadBool("certified ancestor flag"), IsBulk: reader.ReadBool("bulk flag")}
+	case typeBlockRequest, TypeFilteredBlockRequest:
+		request := &BlockRequest{Hashes: readHashes(reader), IsCertifiedAncestor: reader.ReadBool("certified ancestor flag"), IsBulk: reader.ReadBool("bulk flag")}
+		if messageType == TypeFilteredBlockRequest {
+			request.IsFiltered, request.Member = true, protocol.ReadMemberIndex(reader)
+		}
+		return request
+	case TypeFilteredBlockResponse:
+		return &FilteredBlockResponse{IsCertifiedAncestor: reader.ReadBool("certified ancestor flag"), FilteredBlock: protocol.ReadUndecodedBlock(reader)}
 	case typeBlockResponse:
 		return &BlockResponse{protocol.ReadBlock(reader)}
 	case typeCertifiedBlockResponse:

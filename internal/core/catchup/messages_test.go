@@ -15,6 +15,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	for _, message := range []protocol.Message{
 		&BlockRequest{Hashes: hashes, IsBulk: true}, &BlockResponse{block}, &CertifiedBlockResponse{Block: block}, &Unavailable{Hashes: hashes},
 		&HeaderRequest{Hashes: hashes}, &HeaderResponse{headers}, &AnchorRequest{View: protocol.View{Number: 9}}, &AnchorResponse{certificate},
+		&BlockRequest{Hashes: hashes, IsFiltered: true, Member: 7}, &FilteredBlockResponse{FilteredBlock: protocol.FilteredBlock{Header: block.Header, Body: []byte{1}}},
 		&HistoryRequest{AfterSlot: 300}, &HistoryResponse{[]Segment{{certificate, headers}}},
 	} {
 		if _, err := DecodeMessage(message.GetType(), message.AppendTo(nil)); err != nil {

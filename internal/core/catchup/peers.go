@@ -31,6 +31,8 @@ type peerState struct {
 	deliveredAt time.Time
 	// backfilledAt is when a block that it cites last got a share of a backfill budget.
 	backfilledAt time.Time
+	// faultyCitationAt is when one of its blocks last turned out to have parents that no honest one has.
+	faultyCitationAt time.Time
 	// overduePass is the last pass that found an overdue unknown block below one of its roots.
 	overduePass uint64
 }
@@ -65,7 +67,7 @@ func (p *peerSelector) isLive(member protocol.MemberIndex) bool {
 	return isLive && member != p.self
 }
 
-// chooseLive returns a random live member of candidates, or else any other peer.
+// chooseLive returns a random live member of candidates, or else a live holder, a live peer, or any other peer.
 func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.MemberIndex {
 	const maxDrawCount = 16
 	for range min(maxDrawCount, 4*len(candidates)) {
@@ -73,19 +75,21 @@ func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.Me
 			return member
 		}
 	}
-	peers := p.network.GetPeerEpoch().Peers
-	for drawCount := 0; ; drawCount++ {
-		if member := peers[p.random.IntN(len(peers))]; p.isLive(member) || (drawCount >= maxDrawCount && member != p.self) {
-			return member
+	for _, peers := range [][]protocol.MemberIndex{p.getHolderEpoch().Holders, p.network.GetPeerEpoch().Peers} {
+		for range maxDrawCount {
+			if member := peers[p.random.IntN(len(peers))]; p.isLive(member) {
+				return member
+			}
 		}
 	}
+	return p.chooseAnyPeer()
 }
 
-// chooseRegionPeer returns a random live member of this node's region, or false if it found none.
+// chooseRegionPeer returns a random live holder of this node's region, or false if it found none.
 func (p *peerSelector) chooseRegionPeer() (protocol.MemberIndex, bool) {
 	epoch := p.network.GetPeerEpoch()
 	region := epoch.Members[p.self].Region
-	member := p.chooseLive(epoch.GetRegionPeers(region))
+	member := p.chooseLive(p.getHolderEpoch().GetRegionHolders(region))
 	return member, epoch.Members[member].Region == region && p.isLive(member)
 }
 
@@ -99,11 +103,11 @@ func (p *peerSelector) chooseForAttempt(sources []protocol.MemberIndex, attemptC
 	case attemptCount%4 == 0 && len(sources) == 1 && sources[0] != p.self:
 		return sources[0]
 	case attemptCount%4 == 2 && len(sources) == 1:
-		return p.chooseLive(epoch.GetRegionPeers(epoch.Members[p.self].Region))
+		return p.chooseLive(p.getHolderEpoch().GetRegionHolders(epoch.Members[p.self].Region))
 	case attemptCount%4 == 3:
 		return p.chooseLive(epoch.Producers)
 	case len(sources) == 1:
-		return p.chooseLive(epoch.GetRegionPeers(epoch.Members[sources[0]].Region))
+		return p.chooseLive(p.getHolderEpoch().GetRegionHolders(epoch.Members[sources[0]].Region))
 	}
 	return p.chooseLive(sources)
 }
@@ -130,7 +134,7 @@ func (p *peerSelector) listBulkPeers(now time.Time, isForHistory bool) []protoco
 // order within a region differs per node, which spreads that load.
 //
 // History needs throughput, and a whole region may need it at once. It comes from all regions alike, and
-// from members without a role first, because finality does not wait for those.
+// from holders without a role first, because finality does not wait for those.
 func (p *peerSelector) rankPeers(isForHistory bool) {
 	epoch := p.network.GetPeerEpoch()
 	regionDistances := map[string]time.Duration{}
@@ -145,6 +149,10 @@ func (p *peerSelector) rankPeers(isForHistory bool) {
 		isConnectionExpected := region == ownRegion || epoch.IsProducer(member)
 		return regionDistances[region] == 0 || member == p.self || (isConnectionExpected && !p.isLive(member))
 	})
+	// A subscriber has only its own member's memos, so it is asked only by a node that reaches no holder.
+	if isSubscriber := p.getHolderEpoch().IsSubscriber; slices.ContainsFunc(p.ranking, func(member protocol.MemberIndex) bool { return !isSubscriber(member) }) {
+		p.ranking = slices.DeleteFunc(p.ranking, isSubscriber)
+	}
 	getPenalty := func(member protocol.MemberIndex) time.Duration {
 		var penalty time.Duration
 		if !isForHistory {

@@ -52,7 +52,10 @@ func (f *Fetcher) getHolderDelay(now time.Time, entry *pendingBlock, member prot
 	}
 	if entry.poll.predecessors == nil {
 		epoch := f.Network.GetPeerEpoch()
-		order := protocol.ShuffleMembers(epoch.GetRegionPeers(epoch.Members[f.Self].Region), entry.hash)
+		order := protocol.ShuffleMembers(f.peers.getHolderEpoch().GetRegionHolders(epoch.Members[f.Self].Region), entry.hash)
+		if f.isSubscriber() { // Nobody could poll it.
+			order = append(order, f.Self)
+		}
 		order = slices.DeleteFunc(order, func(member protocol.MemberIndex) bool { return member != f.Self && !f.peers.isLive(member) })
 		entry.poll.predecessors = order[:max(0, slices.Index(order, f.Self))]
 	}
@@ -88,7 +91,7 @@ func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bo
 	}
 	sizeBytes := assumedBlockSizeBytes
 	if entry.header != nil {
-		sizeBytes = int(entry.header.BodySizeBytes)
+		sizeBytes = f.getResponseSizeBytes(entry.header)
 	}
 	// The growth limits the copies that slow members send, and the polls for a block that does not exist.
 	poll.sentCount++

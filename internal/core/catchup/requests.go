@@ -186,7 +186,7 @@ func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
 	}
 	sizeBytes := assumedBlockSizeBytes
 	if entry.header != nil {
-		sizeBytes = int(entry.header.BodySizeBytes)
+		sizeBytes = f.getResponseSizeBytes(entry.header)
 	}
 	var peer protocol.MemberIndex
 	if next != nil {

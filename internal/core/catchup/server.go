@@ -38,8 +38,10 @@ type ChainLink struct {
 // Source is the stored data that a Server sends. An absent item is nil without an error.
 type Source interface {
 	ReadHeader(protocol.Hash) (*protocol.Header, error)
-	// ReadEncodedBlock returns the block as Block.AppendTo encodes it.
+	// ReadEncodedBlock returns the block as Block.AppendTo encodes it. A filtered block is absent.
 	ReadEncodedBlock(protocol.Hash) ([]byte, error)
+	// ReadStoredBlock returns a whole or a filtered block.
+	ReadStoredBlock(protocol.Hash) (*protocol.Block, error)
 	ReadCertificate(protocol.View) (*protocol.Certificate, error)
 	// GetChainRange returns the lowest and highest heights that ReadChainLink accepts.
 	GetChainRange() (firstHeight, lastHeight uint64)
@@ -85,7 +87,8 @@ func NewServer(source Source) *Server {
 
 // IsRequest reports whether a message is for a Server instead of a Fetcher.
 func IsRequest(messageType protocol.MessageType) bool {
-	return messageType == typeBlockRequest || messageType == typeHeaderRequest || messageType == typeAnchorRequest || messageType == typeHistoryRequest
+	return messageType == typeBlockRequest || messageType == TypeFilteredBlockRequest ||
+		messageType == typeHeaderRequest || messageType == typeAnchorRequest || messageType == typeHistoryRequest
 }
 
 // HandleRequest returns the responses to request. An error is a local storage error.
@@ -136,17 +139,17 @@ func (s *Server) serveBlocks(now time.Time, from protocol.MemberIndex, request *
 		if err != nil {
 			return nil, err
 		}
-		var encoded []byte
+		var response protocol.Message
 		if header != nil && s.trySpendOnBlock(now, from, request, header) {
-			if encoded, err = s.source.ReadEncodedBlock(hash); err != nil {
+			if response, err = s.buildBlockResponse(request, hash); err != nil {
 				return nil, err
 			}
 		}
-		if encoded == nil {
+		if response == nil {
 			unavailable = append(unavailable, hash)
 		} else {
-			s.uplink.recordResponse(now, from, header, s.Conditions.Uplink)
-			responses = append(responses, &EncodedBlockResponse{Request: request, Encoded: encoded})
+			s.uplink.recordResponse(now, from, hash, request.getCostBytes(header), s.Conditions.Uplink)
+			responses = append(responses, response)
 		}
 	}
 	if len(unavailable) > 0 {
@@ -167,7 +170,7 @@ func (s *Server) updateFinalSlot() error {
 
 // trySpendOnBlock charges the bulk budget for a block that finality has passed, whatever the request claims.
 func (s *Server) trySpendOnBlock(now time.Time, from protocol.MemberIndex, request *BlockRequest, header *protocol.Header) bool {
-	sizeBytes := max(int(header.BodySizeBytes), minResponseCostBytes)
+	sizeBytes := max(request.getCostBytes(header), minResponseCostBytes)
 	if !request.IsBulk && header.Slot > s.finalSlot {
 		return s.trySpendBytes(now, from, false, sizeBytes, 0)
 	}

@@ -53,12 +53,12 @@ func (b *uplinkBudget) isInTransit(now time.Time, peer protocol.MemberIndex, has
 	return now.Before(b.transitEnds[servedBlock{peer, hash}])
 }
 
-func (b *uplinkBudget) recordResponse(now time.Time, peer protocol.MemberIndex, header *protocol.Header, uplink protocol.Uplink) {
+func (b *uplinkBudget) recordResponse(now time.Time, peer protocol.MemberIndex, hash protocol.Hash, sizeBytes int, uplink protocol.Uplink) {
 	if now.Sub(b.prunedAt).Abs() > time.Second {
 		maps.DeleteFunc(b.transitEnds, func(_ servedBlock, endTime time.Time) bool { return endTime.Before(now) })
 		b.prunedAt = now
 	}
-	if uploadTime := uplink.GetUploadTime(int(header.BodySizeBytes)); uploadTime > 0 && len(b.transitEnds) < maxTransitCount {
-		b.transitEnds[servedBlock{peer, header.Hash}] = now.Add(minTransitTime + uplink.Lateness + uploadTime*(time.Second/uplinkSharedTime))
+	if uploadTime := uplink.GetUploadTime(sizeBytes); uploadTime > 0 && len(b.transitEnds) < maxTransitCount {
+		b.transitEnds[servedBlock{peer, hash}] = now.Add(minTransitTime + uplink.Lateness + uploadTime*(time.Second/uplinkSharedTime))
 	}
 }

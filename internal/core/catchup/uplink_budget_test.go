@@ -47,3 +47,5 @@ func TestQueuedResponseIsNotRepeated(t *testing.T) {
 	require.True(t, isBlockServed(t, server, time.Second, 2, 7), "for another peer")
 	require.True(t, isBlockServed(t, server, 2*time.Second, 1, 7), "once the first response must have been lost")
 }
+
+func (completeSource) ReadStoredBlock(protocol.Hash) (*protocol.Block, error) { return nil, nil }

@@ -35,6 +35,7 @@ func (h fetcherHost) AcceptBlock(now time.Time, header *protocol.Header) bool {
 	err := h.acceptBlock(now, header)
 	if errors.Is(err, dag.ErrInvalid) {
 		h.statistics.InvalidBlockCount++
+		h.fetcher.RecordInvalidBlock(now, header.Hash)
 	}
 	return err == nil
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -16,7 +17,6 @@ import (
 const (
 	minCitedContestedCount = 4
 	maxCitedContestedCount = 32
-	maxCitedContestedBytes = 1 << 20
 )
 
 // contestReason says why another honest node may refuse a block that this one has accepted.
@@ -61,7 +61,7 @@ func (c *Core) settleContestedBlocks() {
 func (c *Core) newCitationQuota(now time.Time, epoch *protocol.Epoch, isCitable func(*dag.Block) bool) dag.Quota {
 	blockCount := min(max(len(epoch.Producers)/3, minCitedContestedCount), maxCitedContestedCount)
 	return dag.Quota{
-		Limit: dag.Totals{Blocks: uint64(blockCount), Bytes: maxCitedContestedBytes},
+		Limit: dag.Totals{Blocks: uint64(blockCount), Bytes: catchup.MaxCitedEquivocationBytes},
 		GetCost: func(block *dag.Block) dag.Totals {
 			reason := c.contested[block]
 			if reason == reasonForgeableAnchor || !isCitable(block) {

@@ -148,6 +148,13 @@ func (c *Core) dropReorganizedDiffs() {
 	}
 }
 
+// publishTentativeChain stops before a block whose signatures neither this node nor a notarization has fully verified.
 func (c *Core) publishTentativeChain() {
-	c.output.TentativeChain, c.output.HasTentativeChain = slices.Concat(c.tentative.uncommitted, c.tentative.diffs), true
+	diffs := c.tentative.diffs
+	if index := slices.IndexFunc(diffs, func(diff *ledger.Diff) bool {
+		return diff.Checkpoint.Slot > c.chain.anchorBlock.Slot && protocol.HasSampledBlock(diff.Blocks)
+	}); index >= 0 {
+		diffs = diffs[:index]
+	}
+	c.output.TentativeChain, c.output.HasTentativeChain = slices.Concat(c.tentative.uncommitted, diffs), true
 }

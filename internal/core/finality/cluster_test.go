@@ -35,6 +35,9 @@ func (q *eventQueue) Pop() any {
 
 // cluster runs machines on simulated time, and checks safety after every step.
 type cluster struct {
+	// omittedKinds are the certificates that no source forwards to its subscribers.
+	omittedKinds []protocol.VoteKind
+
 	t              testing.TB
 	seed           uint64
 	random         *rand.Rand
@@ -210,6 +213,7 @@ func (c *cluster) stepNode(node *testNode) {
 	output := machine.TakeOutput()
 	for _, certificate := range output.Certificates {
 		c.checkCertificate(certificate)
+		c.forwardToSubscribers(node, certificate)
 		if certificate.Kind == protocol.VoteFinalize {
 			c.commitFinalization(node, certificate)
 		}
@@ -238,6 +242,22 @@ func (c *cluster) stepNode(node *testNode) {
 				c.stepNode(node)
 			}
 		})
+	}
+}
+
+// forwardToSubscribers stands in for the package subscription: each subscriber has one running, reachable holder as its source.
+func (c *cluster) forwardToSubscribers(node *testNode, certificate *protocol.Certificate) {
+	if slices.Contains(c.omittedKinds, certificate.Kind) {
+		return
+	}
+	epoch := node.machine.epoch
+	sources := slices.DeleteFunc(slices.Clone(epoch.Holders), func(holder protocol.MemberIndex) bool {
+		return c.nodes[holder].machine == nil || c.nodes[holder].side != node.side
+	})
+	for _, peer := range epoch.Peers {
+		if epoch.IsSubscriber(peer) && len(sources) > 0 && sources[int(peer)%len(sources)] == node.index {
+			c.sendEnvelopes(node, []protocol.Envelope{protocol.NewEnvelope(peer, NewCertificateMessage(certificate))})
+		}
 	}
 }
 

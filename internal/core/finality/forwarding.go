@@ -7,7 +7,7 @@ import (
 )
 
 // forwardCertificate sends a new certificate on if this signer is a forwarder of its view: to the
-// other regions' forwarders, and to the members of the regions that it serves. A plain member thus
+// other regions' forwarders, and to the holders of the regions that it serves. A holder thus
 // receives slotForwarderCount copies, whatever the size of the network.
 func (m *Machine) forwardCertificate(certificate *protocol.Certificate) {
 	forwarders := m.GetForwarders(certificate.View.Number)
@@ -32,7 +32,7 @@ func (m *Machine) forwardCertificate(certificate *protocol.Certificate) {
 		case servingRegionIndex != ownRegionIndex:
 			recipients = append(recipients, forwarders[regionIndex]...)
 		case certificate.Kind.HasCheckpoint():
-			recipients = append(recipients, m.epoch.GetRegionPeers(region.name)...)
+			recipients = append(recipients, m.epoch.GetRegionHolders(region.name)...)
 		default: // Only signers use skip and tie-break certificates.
 			recipients = append(recipients, region.signers...)
 		}

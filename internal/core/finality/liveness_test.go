@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 func expectEqual[T comparable](t testing.TB, name string, expected, actual T) {
@@ -46,7 +47,7 @@ func TestHealthyNetworkNeedsNoRepair(t *testing.T) {
 	if slotCount := int(10_000 / c.genesis.Timing.SlotMs); viewCount < slotCount-1 || member.final.Checkpoint.Slot+3 < c.highestFinal.Slot {
 		c.fail("finalized %d views; a plain member is at slot %d of %d", viewCount, member.final.Checkpoint.Slot, c.highestFinal.Slot)
 	}
-	if maxCount := 2 * slotForwarderCount * (viewCount + 2); member.receivedCertificateCount > maxCount {
+	if maxCount := 2 * (viewCount + 2); member.receivedCertificateCount > maxCount {
 		t.Fatalf("a plain member received %d certificates, expected at most %d", member.receivedCertificateCount, maxCount)
 	}
 	if len(signer.log) > 80 || signer.machine.GetStatistics().CompactionCount == 0 {
@@ -57,7 +58,8 @@ func TestHealthyNetworkNeedsNoRepair(t *testing.T) {
 }
 
 func TestRegionsWithoutLiveSignersAreServed(t *testing.T) {
-	c := newCluster(t, 1, 15, 4) // Region 4 has no signer, and the only one of region 0 stays stopped.
+	// Region 4 has no signer, and the only one of region 0 stays stopped. Every member is a holder.
+	c := newClusterFromGenesis(t, 1, protocoltest.NewFixture(15, 15, 4).Genesis)
 	c.isDropped = func(_, _ protocol.MemberIndex, message protocol.Message) bool {
 		return message.GetType() == TypeCertificateRequest
 	}
@@ -70,23 +72,21 @@ func TestRegionsWithoutLiveSignersAreServed(t *testing.T) {
 }
 
 func TestPlainMemberPullsWhatIsNotForwarded(t *testing.T) {
-	for _, droppedKinds := range []map[protocol.VoteKind]bool{
-		{protocol.VoteFinalize: true},
-		{protocol.VoteFinalize: true, protocol.VoteNotarize: true},
+	// Without any certificate, a node waits for a view's timeout and protocol.IdleInterval, which are 3.6 s, and then for the response.
+	for _, test := range []struct {
+		omittedKinds []protocol.VoteKind
+		timeout      time.Duration
+	}{
+		{[]protocol.VoteKind{protocol.VoteFinalize}, 2 * time.Second},
+		{[]protocol.VoteKind{protocol.VoteFinalize, protocol.VoteNotarize}, 4 * time.Second},
 	} {
-		c := newCluster(t, 1, 5, 4)
-		isRequested := false
-		c.isDropped = func(from, to protocol.MemberIndex, message protocol.Message) bool {
-			if from == 4 && !isRequested {
-				isRequested = true
-				c.schedule(c.maxDelay, func() { isRequested = false })
+		for seed := range uint64(10) {
+			c := newCluster(t, seed, 5, 4)
+			c.omittedKinds = test.omittedKinds
+			c.startAll()
+			for range 5 {
+				c.waitForFinality(test.timeout)
 			}
-			certificates, _ := splitMessage(message)
-			return to == 4 && !isRequested && droppedKinds[certificates[0].Kind]
-		}
-		c.startAll()
-		for range 5 {
-			c.waitForFinality(3 * time.Second)
 		}
 	}
 }

@@ -126,8 +126,12 @@ func (r *Router) updateAllowance(now time.Time) {
 	windowCost := max(1, capacity*windowSeconds)
 	getUsage := func(backlog, load float64) float64 { return (backlog + load*pacingTime.Seconds()) / windowCost }
 	allowance.WindowUsage = getUsage(backlog, load)
+	// Resent operations may only have met a slow producer, so they do not stand for other members' when an overload starts.
+	getStartUsage := func() float64 {
+		return getUsage(estimateTotal(visibleBacklog, r.getPendingCost()-r.getResentCost(), ownShare), load)
+	}
 	switch {
-	case !wasOverloaded && load > minCapacity && allowance.WindowUsage > 1:
+	case !wasOverloaded && load > minCapacity && allowance.WindowUsage > 1 && getStartUsage() > 1:
 		window.serviceRate, window.finalizedAt, window.isConfirmed = max(window.serviceRate, initialShare*capacity), now.Add(-baseLatency), false
 		allowance.LimitedUntil = now.Add(limitHoldTime)
 	case !wasOverloaded:
@@ -168,6 +172,16 @@ func (r *Router) getPendingCost() float64 {
 		pending = pending.subtractLimits(handle.usage)
 	}
 	return pending.getCost()
+}
+
+// getResentCost returns the cost of the node's operations that a block has omitted, or whose block is overdue.
+func (r *Router) getResentCost() (cost float64) {
+	for _, awaited := range slices.Concat(r.dispatches, r.resends) {
+		if awaited.roundCount > 0 {
+			cost += awaited.usage.getCost()
+		}
+	}
+	return cost
 }
 
 // computeFairShare returns the limit per member that lowers the sum of loads to totalLimit, at the expense of the

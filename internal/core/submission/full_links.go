@@ -82,7 +82,9 @@ func (r *Router) updateLinkState(now time.Time, reportedDelay time.Duration) {
 	if links.reportedAt.Equal(now) || (links.isSaturated && now.Before(r.allowance.LimitedUntil)) {
 		links.saturatedAt, links.tightAt = now, now
 	}
-	links.uplink = protocol.GetUplink(r.config.Peers)
+	if links.uplink = protocol.GetUplink(r.config.Peers); r.epoch.IsSubscriber(r.config.Self) || (r.config.IsSecondary && r.epoch.IsVersion4()) {
+		links.uplink = protocol.Uplink{} // It carries no whole blocks, so it shows nothing about the links that do.
+	}
 	if links.hasDelay || r.getLinkLoadShare() > tightLoadShare {
 		links.tightAt = now
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
-// The two members without a role, which alone keep all history.
+// The two members without a role, which alone keep all history. They hold whole blocks, because the ledger has protocol version 3.
 const (
 	holderIndex = signerCount + iota
 	creditorIndex
@@ -26,7 +26,7 @@ const (
 func startClusterWithPruningSigners(t *testing.T) *cluster {
 	timing := protocol.GetDefaultTiming()
 	timing.MergeDepthMs, timing.EpochGraceMs = 4000, 4000
-	c := startCluster(t, devnet.Layout{NodeCount: creditorIndex + 1, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
+	c := startCluster(t, devnet.Layout{NodeCount: creditorIndex + 1, ProtocolVersion: protocol.Version3, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
 		switch file.Member {
 		case devnet.GetMemberName(holderIndex):
 		case devnet.GetMemberName(creditorIndex):

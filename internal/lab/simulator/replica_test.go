@@ -27,10 +27,10 @@ func TestVotesOfTheNextEpochAreDeferred(t *testing.T) {
 	})
 }
 
-// Thirty-five members have seven per region, so the full rate's blocks travel as shards.
+// Thirty-five holders have seven per region, so the full rate's blocks travel as shards.
 func TestShardsCostOneAndAHalfTimesTheBlocks(t *testing.T) {
 	t.Parallel()
-	scenario := Scenario{Name: "steady", Network: "wan", MemberCount: 35, ProducerCount: 5, SignerCount: 5, TransfersPerSecond: 8000, Duration: time.Second}
+	scenario := Scenario{Name: "steady", Network: "wan", MemberCount: 35, ProducerCount: 5, SignerCount: 35, TransfersPerSecond: 8000, Duration: time.Second}
 	config, err := scenario.NewConfig(1)
 	if err != nil {
 		t.Fatal(err)

@@ -31,7 +31,9 @@ type joinState struct {
 	undecidedSince time.Time
 	headHeight     uint64
 	advancedAt     time.Time // When headHeight last changed.
-	warnedAt       time.Time // When confirmSnapshot last logged that confirmations are missing.
+	// outrunAt is when the signers first attested a snapshot above headHeight, or zero.
+	outrunAt time.Time
+	warnedAt time.Time // When confirmSnapshot last logged that confirmations are missing.
 }
 
 // GetActivity says why the node must not replay history now, or returns "".
@@ -57,8 +59,13 @@ func (s *Service) isReplayLong(snapshot Descriptor) bool {
 }
 
 func (s *Service) hasUsefulOffer(offers map[protocol.MemberIndex]*Offer) bool {
+	isStuck := time.Since(s.join.advancedAt) >= contestedPrunedTimeout
 	for _, offer := range offers {
-		if count := len(offer.Snapshots); count > 0 && (offer.BaseHeight > s.join.headHeight || s.isReplayLong(offer.Snapshots[count-1])) {
+		if len(offer.Snapshots) == 0 {
+			continue
+		}
+		latest := offer.Snapshots[len(offer.Snapshots)-1]
+		if offer.BaseHeight > s.join.headHeight || s.isReplayLong(latest) || (isStuck && latest.Height > s.join.headHeight) {
 			return true
 		}
 	}
@@ -69,7 +76,7 @@ func (s *Service) hasUsefulOffer(offers map[protocol.MemberIndex]*Offer) bool {
 func (s *Service) joinIfBehind(ctx context.Context) error {
 	join := &s.join
 	if height := s.State.GetHead().Height; height != join.headHeight {
-		join.headHeight, join.advancedAt = height, time.Now()
+		join.headHeight, join.advancedAt, join.outrunAt = height, time.Now(), time.Time{}
 	}
 	if time.Since(join.undecidedSince) > decisionTimeout {
 		s.isUndecided.Store(false)
@@ -97,6 +104,11 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 		return nil // Earlier signers may since have lost their keys.
 	}
 	attested := s.epochs.countOffers(offers, join.headHeight)
+	if len(attested.attesters) == 0 {
+		join.outrunAt = time.Time{}
+	} else if join.outrunAt.IsZero() {
+		join.outrunAt = time.Now()
+	}
 	if len(attested.attesters) > 0 && (s.isReplayLong(attested.snapshot) || s.isHistoryUnavailable(attested)) {
 		confirmed, isConfirmed := s.confirmSnapshot(ctx, offers, attested, join.headHeight)
 		if !isConfirmed {
@@ -110,12 +122,14 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	return nil
 }
 
+// isHistoryUnavailable does not rely on the signers' claims alone: one that was a subscriber has only filtered blocks of that time.
 func (s *Service) isHistoryUnavailable(attested tally) bool {
 	timeout := contestedPrunedTimeout
 	if attested.prunedCount == attested.validCount {
 		timeout = prunedTimeout
 	}
-	return attested.prunedCount >= attested.threshold && s.State.GetHead().Height == s.join.headHeight && time.Since(s.join.advancedAt) >= timeout
+	isPruned := attested.prunedCount >= attested.threshold && time.Since(s.join.advancedAt) >= timeout
+	return s.State.GetHead().Height == s.join.headHeight && (isPruned || time.Since(s.join.outrunAt) >= contestedPrunedTimeout)
 }
 
 func (s *Service) joinFrom(ctx context.Context, attested tally) error {

@@ -13,15 +13,15 @@ import (
 const claimedHistoryTimeout = 5 * time.Minute
 
 // joinUnlessReplayable downloads the attested snapshot, unless this node keeps all history and any
-// member, with or without a role, can supply the part that the signers have pruned.
+// holder of its epoch can supply the part that the signers have pruned.
 func (s *Service) joinUnlessReplayable(ctx context.Context, attested tally) error {
 	if s.Retention > 0 || s.isReplayLong(attested.snapshot) || time.Since(s.join.advancedAt) >= claimedHistoryTimeout {
 		return s.joinFrom(ctx, attested)
 	}
 	// The requests also connect this node to every member, and catch-up asks only connected ones.
 	members := slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Peers), func(member protocol.MemberIndex) bool { return member == s.Self })
-	for _, offer := range s.requestOffers(ctx, members) {
-		if offer.claimsHistoryAfter(s.join.headHeight) {
+	for member, offer := range s.requestOffers(ctx, members) {
+		if !s.Network.GetCurrentEpoch().IsSubscriber(member) && offer.claimsHistoryAfter(s.join.headHeight) {
 			return nil
 		}
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 func TestNodeThatKeepsAllHistoryWaitsForTheOnlyMemberThatHasIt(t *testing.T) {
@@ -20,4 +22,28 @@ func TestNodeThatKeepsAllHistoryWaitsForTheOnlyMemberThatHasIt(t *testing.T) {
 	// A claim that brings no progress does not stop the node forever.
 	node.join.advancedAt = time.Now().Add(-claimedHistoryTimeout)
 	requireDownload(t, node)
+}
+
+func TestNodeTakesASnapshotIfNobodyServesTheHistoryThatTheSignersClaim(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startSigners(24)
+	node := cluster.startNode(testJoiner, vfs.NewMem())
+	cluster.commitUpTo(node, 3)
+	node.isUndecided.Store(false)
+	// The time without progress may have been a partition, so only that since the signers' offers counts.
+	node.join = joinState{headHeight: 3, advancedAt: time.Now().Add(-claimedHistoryTimeout)}
+	require.NoError(t, node.joinIfBehind(t.Context()))
+	require.NotZero(t, node.join.outrunAt)
+	node.join.outrunAt = node.join.outrunAt.Add(-contestedPrunedTimeout)
+	require.ErrorIs(t, node.joinIfBehind(t.Context()), ErrRestart)
+}
+
+func TestNodeThatKeepsAllHistoryDoesNotWaitForASubscriber(t *testing.T) {
+	cluster := newTestClusterFrom(t, protocoltest.NewFixture(testSignerCount+2, testSignerCount, testSignerCount))
+	signers, node, subscriber := cluster.startSigners(6), cluster.startNode(testJoiner, vfs.NewMem()), cluster.startNode(testJoiner+1, vfs.NewMem())
+	cluster.commitUpTo(node, 3)
+	cluster.commitAndPrune(signers, 24)
+	cluster.commitUpTo(subscriber, len(cluster.diffs))
+	node.join = joinState{headHeight: 3, advancedAt: time.Now().Add(-prunedTimeout)}
+	require.ErrorIs(t, node.joinIfBehind(t.Context()), ErrRestart)
 }

@@ -1,4 +1,4 @@
-// Package broadcast disseminates each new block from its producer to every member.
+// Package broadcast disseminates each new block from its producer to every holder.
 //
 // The producer sends Reed-Solomon shards to a rotating set of relays in each region, and
 // each relay forwards its shard within the region. Dissemination affects speed only: consensus pulls

@@ -51,9 +51,9 @@ type testNode struct {
 	announcements                           map[protocol.Hash]protocol.MemberIndex
 }
 
-// newTestNetwork starts every member. Slot 0 starts clockOffset before the local time.
+// newTestNetwork starts every member, as a holder. Slot 0 starts clockOffset before the local time.
 func newTestNetwork(t testing.TB, memberCount int, clockOffset time.Duration) *testNetwork {
-	genesis := protocoltest.NewFixture(memberCount, max(4, memberCount/8), max(4, memberCount/4)).Genesis
+	genesis := protocoltest.NewFixture(memberCount, max(4, memberCount/8), memberCount).Genesis
 	genesis.StartTime = time.Now().Add(-clockOffset)
 	n := &testNetwork{t: t, network: protocol.NewNetwork(genesis), random: rand.NewChaCha8([32]byte{})}
 	for member := range protocol.MemberIndex(memberCount) {

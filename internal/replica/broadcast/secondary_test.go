@@ -10,7 +10,7 @@ import (
 
 func TestSecondaryNodesReceiveShardsButAreTheLastRelayCandidates(t *testing.T) {
 	const memberCount, regionMemberCount = 20, 4
-	configuration := &protocoltest.NewFixture(memberCount, 4, 4).Genesis.Configuration
+	configuration := &protocoltest.NewVersion3Fixture(memberCount, 4, 4).Genesis.Configuration
 	for number := range protocol.MaxSecondaryCount {
 		node := protocoltest.NewMember(protocol.MemberIndex(memberCount + number))
 		configuration.Members = append(configuration.Members, new(configuration.Members[0].NewSecondary(number+1, node.Address, node.Keys.Identity, node.Keys.Consensus)))

@@ -58,18 +58,18 @@ func selectDataShardCount(commitment *Commitment, memberCount int) int {
 
 // countRegionRecipients returns the length of the order that shuffleRegion returns.
 func countRegionRecipients(epoch *protocol.Epoch, region string, producer protocol.MemberIndex) int {
-	members := epoch.GetRegionPeers(region)
+	members := epoch.GetRegionHolders(region)
 	if _, hasProducer := slices.BinarySearch(members, producer); hasProducer {
 		return len(members) - 1
 	}
 	return len(members)
 }
 
-// shuffleRegion returns the region's members other than the producer, in an order that differs for
+// shuffleRegion returns the region's holders other than the producer, in an order that differs for
 // each producer and slot and that the content of the block cannot influence.
 func shuffleRegion(epoch *protocol.Epoch, region string, id blockID) []protocol.MemberIndex {
 	seed := sha256.Sum256(append(codec.AppendUint(codec.AppendUint([]byte(nil), id.producer), id.slot), region...))
-	order := protocol.ShuffleMembers(epoch.GetRegionPeers(region), seed)
+	order := protocol.ShuffleMembers(epoch.GetRegionHolders(region), seed)
 	// Secondary nodes come last, so that registering them does not raise a member's share of the relays.
 	isPrimary := func(node protocol.MemberIndex) bool { return epoch.GetOwner(node) == node }
 	secondaries := slices.DeleteFunc(slices.Clone(order), isPrimary)
@@ -84,7 +84,7 @@ func getRelayCandidates(order []protocol.MemberIndex, dataShardCount int) []prot
 
 func listRegions(epoch *protocol.Epoch) []string {
 	var regions []string
-	for _, member := range epoch.Peers {
+	for _, member := range epoch.Holders {
 		if region := epoch.Members[member].Region; !slices.Contains(regions, region) {
 			regions = append(regions, region)
 		}

@@ -60,6 +60,7 @@ func TestNodeThatReachesOnlyItsSecondaryStaysUnready(t *testing.T) {
 		}
 		return c.dialMember(ctx, peer, address)
 	}
+	c.startMemoLoad(c.nodes[1], 2) // The secondary serves filtered blocks.
 	isolated := c.startNode(testPlainMember, config)
 	c.peerAddresses.Delete(protocol.MemberIndex(testPlainMember))
 	heights := map[uint64]bool{}

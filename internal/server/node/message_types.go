@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
@@ -8,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/subscription"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
 )
@@ -17,5 +19,6 @@ import (
 var optionalMessageTypes = []protocol.MessageType{
 	typeTokens, typeTokenProof, signerhealth.TypeReport, typeAgeReport, backfill.TypeRequest, backfill.TypeResponse, backfill.TypeCertificateRequest, finality.TypeViewRequest, forkchoice.TypeInventory,
 	submission.QuotaMessageType, replica.TypeLagNotice, outboxservice.TypeAnnouncements, outboxservice.TypeConfirmation,
-	repair.TypeRequest, repair.TypeShard,
+	repair.TypeRequest, repair.TypeShard, catchup.TypeFilteredBlockRequest, catchup.TypeFilteredBlockResponse,
+	subscription.TypeBlock, subscription.TypeBlockNotice, subscription.TypeRequest, subscription.TypeRefusal, subscription.TypeCertificate, subscription.TypeFinalizationNotice,
 }

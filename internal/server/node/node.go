@@ -243,9 +243,11 @@ func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.Sto
 		IsClockCorroborated: n.clock.IsCorroborated,
 	}
 	rand.Read(config.Nonce[:])
+	var sampleSecret [16]byte
+	rand.Read(sampleSecret[:])
 	n.replica, err = replica.New(replica.Config{
 		Core: config, Driver: driver{n}, Hooks: replica.Hooks{WrapMachine: n.Hooks.WrapMachine, WrapSend: n.Hooks.WrapSend},
-		RunReconstruction: n.runReconstruction, Registerer: n.registry, Logger: n.Logger,
+		SampleSecret: sampleSecret, RunReconstruction: n.runReconstruction, Registerer: n.registry, Logger: n.Logger,
 	}, stored)
 	if errors.Is(err, consensus.ErrMissingFinalBlock) {
 		return fmt.Errorf("%w in %s: %w", statestore.ErrCorrupt, n.getPath(blocksDirectoryName), err)

@@ -10,6 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/broadcast"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/repair"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/subscription"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
@@ -24,7 +25,7 @@ func needsPermit(messageType protocol.MessageType, sizeBytes int) bool {
 		return false
 	case protocol.FirstBroadcastMessageType:
 		return messageType == broadcast.TypeBlock && sizeBytes > maxUnscheduledFrameBytes
-	case protocol.FirstFetchMessageType:
+	case protocol.FirstFetchMessageType, protocol.FirstSubscriptionMessageType:
 		return sizeBytes > maxUnscheduledFrameBytes
 	}
 	return true
@@ -60,7 +61,8 @@ func selectLane(message protocol.Message) transport.Lane {
 	}
 	_, isAnchor := message.(*catchup.AnchorResponse)
 	isRequest := catchup.IsRequest(messageType) || messageType == broadcast.TypeRepairRequest || messageType == repair.TypeRequest
-	if isAnchor || isRequest || messageType.GetRange() == protocol.FirstFinalityMessageType {
+	isCertificate := messageType == subscription.TypeCertificate || messageType == subscription.TypeFinalizationNotice
+	if isAnchor || isRequest || isCertificate || messageType.GetRange() == protocol.FirstFinalityMessageType {
 		return transport.LaneControl
 	}
 	return transport.LaneBlock

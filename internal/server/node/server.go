@@ -31,6 +31,9 @@ func (q requestQueues) selectQueue(request protocol.Message) chan peerRequest {
 	return q.live
 }
 
+// A holder could otherwise vote for the filtered blocks of an earlier run.
+var _ replica.FilteredBlockStore = (*blockstore.Store)(nil)
+
 // storedHistory is the catchup.Source over a node's stores.
 type storedHistory struct {
 	*blockstore.Store

@@ -15,14 +15,11 @@ import (
 
 // ReadBlock returns a block that must be stored. Its absence is corruption.
 func (s *Store) ReadBlock(hash protocol.Hash) (*protocol.Block, error) {
-	if block := s.GetCachedBlock(hash); block != nil {
-		return block, nil
+	block, err := s.ReadStoredBlock(hash)
+	if block == nil && err == nil {
+		return nil, s.wrapCorruption(fmt.Errorf("block %s is missing or damaged", hash))
 	}
-	encoded, err := s.readStoredEncoding(hash)
-	if err != nil {
-		return nil, err
-	}
-	return s.decodeBlock(hash, encoded)
+	return block, err
 }
 
 func (s *Store) decodeBlock(hash protocol.Hash, encoded []byte) (*protocol.Block, error) {
@@ -33,12 +30,12 @@ func (s *Store) decodeBlock(hash protocol.Hash, encoded []byte) (*protocol.Block
 	return block, nil
 }
 
-// ReadWholeBlock returns a block, or nil unless it is stored whole.
-func (s *Store) ReadWholeBlock(hash protocol.Hash) (*protocol.Block, error) {
-	if block := s.GetCachedBlock(hash); block != nil && block.IsWhole() {
+// ReadStoredBlock returns a whole or a filtered block, or nil if it is not stored.
+func (s *Store) ReadStoredBlock(hash protocol.Hash) (*protocol.Block, error) {
+	if block := s.GetCachedBlock(hash); block != nil {
 		return block, nil
 	}
-	encoded, err := s.ReadEncodedBlock(hash)
+	encoded, err := s.readStoredEncoding(hash)
 	if encoded == nil {
 		return nil, err
 	}

@@ -1,0 +1,83 @@
+# Subscribers
+
+## Problem
+
+A member on 20 Mbit/s waited 48 s at the median at 8,000 transfers/s, and refused 29% of its transfers. The broadcast gave every node 1.7 to 1.9 bytes per payload byte, and took
+as much from its uplink. Four fifths of the payload are memos that it cannot decrypt. [Detached memos](detached-memos.md) made it possible to execute a block without them.
+
+## Decision
+
+From protocol version 4 on, a node without a role takes filtered blocks and certificates from one holder. [The manual](../docs/network.md#subscribers) has the rules.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who subscribes? | Every node without a role. That is a function of the epoch, so all nodes agree on it. | A switch per node ([patch](subscribers-switch.patch)). Peers then learn it from the handshake, their views differ, and the broadcast needs two codings and two relay sets per region. A node that lost its role also kept whole blocks until its next start. |
+| How do certificates arrive? | From the source, with notices from two other holders. | From one of each view's five forwarders, by the subscriber's index. It needs no state, but a Byzantine third would withhold a third of the finalizations for ever: four in a row at the p99, or 0.8 s (calculated). |
+| When is a block a miss? | When it is in the DAG, and the source has still not sent it one timeout later. | As soon as it is in the DAG. A certificate can overtake the block on a slow link, and the fetcher then wins the race. In the first run, five subscribers replaced three honest sources in 38 s. |
+| One score per source? | One for blocks, and one for finalizations. | A common one. Ten timely blocks per second would pay for every withheld finalization. |
+| Which blocks are sampled? | Filtered ones of more than 16 batches. | All. A whole block would then need a mark on disk that says whether it was verified, for a later role. A small ledger would also lose `tentative` in a stall, to save 5 ms of CPU per second. |
+| What is `tentative` before a notarization? | The chain up to the first sampled block. | The member's own entries, which are verified. Their outcomes depend on unverified ones, as do all tentative balances. |
+
+## The core has no size limit
+
+The design limited a block's core to a quarter of its bytes. We decided against any such rule, for three reasons.
+
+1. It does not reach its aim. Even that limit lets a Byzantine third add 14 Mbit/s to the honest 8, which is more than 20. The limit that spares ordinary transfers ([patch](detached-memos-core-limit.patch)) leaves 34.
+2. The lower base block limit already gives nearly that: 37 Mbit/s (calculated). Both fit a link of 50 Mbit/s, and neither fits one of 20.
+3. It slows every signing client of release 0.3.0, whose memos are not detachable: a file of 20,000 took 5.0 s instead of 1.0.
+
+The attack costs a subscriber on a slower link only time, and names its producers in `unpositioned_bytes`.
+
+## What a subscriber cannot serve
+
+A subscriber's blocks lack the memos of whoever asks, so only the holders of an epoch can serve its replay. Three things follow.
+
+- The fetcher asks the holders of the epoch that it executes, not those of the latest one. After eight failures, every second request goes to any node, because a promotion gives a holder's machine the index of a secondary node.
+- A signer's snapshot offer claims all history that it has not pruned, although it may have been a subscriber then. A node whose former holders were all gone would have waited for ever.
+  It now takes a snapshot after 60 s without progress while the signers attest a later one.
+- A node that keeps all history no longer waits 5 minutes for a subscriber that claims it.
+
+## What the fault tests found
+
+**A saturated holder doubled its subscribers' latency.** The first server forwarded a block once it was in the DAG. In `TestOverloadIsRefusedAtItsSource`, a block then waited for the
+holder's execution and again for the subscriber's. The server now forwards a verified broadcast block as soon as it has forwarded the parents, without waiting for consensus, and likewise
+a verified certificate. Only one block per turn and none with an invented parent goes that way.
+
+| p99 in seconds, seeds 0 to 3, all nodes slow | |
+|---|---|
+| Broadcast to all | 3.9, 4.4, 3.8, 4.5 |
+| Forwarded from the DAG | 7.6, 5.1, 5.1, 12.7 |
+| Forwarded on reception | 3.7, 3.6, 3.4, 4.3 |
+
+**The plain members had hidden an attack.** In `TestCitedOversizedBlocksDelayNoTransferBeyondTheLimit`, Byzantine producers cite invalid blocks of 8 MiB, and respond to each request with one.
+The test passed only because 15 plain members took three fifths of the attackers' uplinks. Subscribers do not fetch on a producer's word, so the ten honest holders got all of it.
+
+| Slowest transfer in seconds, per seed | |
+|---|---|
+| Before, with the plain members | 10.0, 10.5, 9.1, 10.0 |
+| Before, without them | 26.7, 31.6 |
+| Subscribers | 31 to 38 in four seeds; four others did not recover in time |
+| And a block is invalid as soon as any parent is (wrong guess, removed) | 39.5, 40.5, 39.8, 28.6 |
+| Instead, no request for a producer that has cited an invalid block | 12.3, 11.3, 19.7, 13.0 |
+| And a limit per peer on bodies beyond the plausible size | 3.5, 3.9, 4.0, 3.1, 5.5, 3.2, 3.5, 3.1 |
+
+The guess was that the nodes walk through all 120 parents. The cost was in the first seconds instead: every poll of a Byzantine peer returned a body that took 0.2 s to verify and store.
+Cited blocks with an unknown anchor are never found invalid, so only the limit applies to them. That variant is not tested.
+
+`TestManyCitedEquivocationsDelayNoTransferBeyondTheLimit` had the same cause, and took 12.8 s. Its blocks are valid, but no honest block has three large ones of one turn as parents. With the same
+penalty for that, three seeds took 3.7, 3.0 and 3.8 s.
+
+**A resend could start an overload.** A router estimates the network's backlog from its own, and counted batches that had only met a slow producer. `TestSaturatedThirdCausesNoRefusalElsewhere` failed with 1 of 20
+seeds before subscribers, and with 3 after, among them its own. The trace showed timely blocks at the subscriber, and an estimate of twice the visible backlog.
+
+| The backlog that starts an overload | Seeds of 20 with a false refusal | p99 of a real overload, four seeds |
+|---|---|---|
+| Extrapolated from all own operations | 3 | 3.7, 3.6, 3.4, 4.3 |
+| Only the visible one | 0 | 5.4, 8.3, 7.0, 8.6 |
+| At most 1.5 times the visible one | 1 | 5.3, 4.6, 4.2, 6.0 |
+| Extrapolated without the resent operations (chosen) | 1, a single transfer | 5.9, 3.6, 3.7, 4.6 |
+
+## Tests that assumed that every node is a holder
+
+`TestPlainMemberPullsWhatIsNotForwarded` required a finalization every 3 s from a node that gets no certificate, although such a node asks only after 3.6 s. It passed because its filter let some
+forwarded notarizations through: on the unchanged code it failed with 15 of 20 other seeds. It now lets none through, runs ten seeds, and allows 2 s and 4 s for its two cases.
