@@ -130,16 +130,23 @@ func (r *Report) addPhaseFigures(phase phase, measured PhaseReport) {
 		r.addFigure(phase.name+": p99.9, s", measured.Latency.P999, Target{Limit: expectedWaitSeconds})
 		r.addFigure(phase.name+": p99 at the creditor, s", measured.CreditorLatency.P99, Target{Limit: phase.p99.Limit})
 	}
+	if measured.PlainDebtorLatency.Count > 0 && phase.hasTailLimits {
+		r.addFigure(phase.name+": p99 at a plain debtor, s", measured.PlainDebtorLatency.P99, Target{Limit: phase.p99.Limit})
+		r.addFigure(phase.name+": p99 at a plain creditor, s", measured.PlainCreditorLatency.P99, Target{Limit: phase.p99.Limit})
+	}
 }
 
 // addCostFigures covers the nodes that ran to the end. The CPU and traffic targets are defined at the
 // peak rate, and the CPU target for the reference setup.
 func (d *driver) addCostFigures(report *Report) {
-	var cpu, memory, received, upload []Number
+	var cpu, memory, received, plainReceived, upload []Number
 	for _, node := range report.Nodes {
 		memory, upload = append(memory, node.PeakResidentMiB), append(upload, node.PeakUploadMiBPerSecond)
 		if member, _ := d.accounts.ParseMember(node.Member); slices.Contains(d.senders, int(member)) {
 			cpu, received = append(cpu, node.CPUMicrosecondsPerTransfer), append(received, node.ReceivedBytesPerPayloadByte)
+			if getRole(d.Spec, int(member)) == roleMember {
+				plainReceived = append(plainReceived, node.ReceivedBytesPerPayloadByte)
+			}
 		}
 	}
 	if len(cpu) == 0 {
@@ -167,6 +174,9 @@ func (d *driver) addCostFigures(report *Report) {
 	report.addFigure("peak resident memory, MiB", slices.Max(memory), memoryTarget)
 	report.addFigure("bytes received per payload byte, mean node", computeMean(received), receivedTarget)
 	report.addFigure("bytes received per payload byte, worst node", slices.Max(received), Target{})
+	if len(plainReceived) > 0 {
+		report.addFigure("bytes received per payload byte, median plain member", computeMedian(plainReceived), Target{})
+	}
 	report.addFigure("busiest upload, MiB/s", slices.Max(upload), Target{})
 }
 

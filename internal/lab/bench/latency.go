@@ -37,8 +37,10 @@ type latencies struct {
 
 type phaseLatencies struct {
 	all, creditor histogram
-	byRegion      [regionCount]histogram
-	excludedCount int
+	// plainDebtor and plainCreditor have the transfers whose debtor or creditor has no role in genesis.
+	plainDebtor, plainCreditor histogram
+	byRegion                   [regionCount]histogram
+	excludedCount              int
 }
 
 func getElement[T any](series *[]T, elapsed time.Duration) *T {
@@ -105,6 +107,9 @@ func (r *run) measureLatencies() *latencies {
 		for _, h := range [...]*histogram{&l.overall, &current.all, &current.byRegion[r.Spec.GetRegionIndex(int(request.Debtor))], &l.byMember[request.Debtor]} {
 			h.recordLatency(latency)
 		}
+		if getRole(r.Spec, int(request.Debtor)) == roleMember {
+			current.plainDebtor.recordLatency(latency)
+		}
 		if request.ScheduledAt >= r.scenario.leadIn-onsetDuration {
 			getElement(&l.healthySeries, request.ScheduledAt-r.scenario.leadIn+onsetDuration).recordLatency(latency)
 		}
@@ -116,6 +121,9 @@ func (r *run) measureLatencies() *latencies {
 			creditorLatency := getLatency(request, timestamp(r.creditorEventTimes[index].Load()))
 			l.creditor.recordLatency(creditorLatency)
 			current.creditor.recordLatency(creditorLatency)
+			if getRole(r.Spec, int(request.Creditor)) == roleMember {
+				current.plainCreditor.recordLatency(creditorLatency)
+			}
 		}
 	}
 	return l

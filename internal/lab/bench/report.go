@@ -69,12 +69,15 @@ type Report struct {
 
 // PhaseReport has the latency of the transfers scheduled in one phase.
 type PhaseReport struct {
-	Name            string             `json:"name"`
-	StartSeconds    Number             `json:"start_seconds"`
-	EndSeconds      Number             `json:"end_seconds"`
-	Latency         Latency            `json:"latency"`
-	CreditorLatency Latency            `json:"creditor_latency"`
-	Regions         map[string]Latency `json:"regions"`
+	Name            string  `json:"name"`
+	StartSeconds    Number  `json:"start_seconds"`
+	EndSeconds      Number  `json:"end_seconds"`
+	Latency         Latency `json:"latency"`
+	CreditorLatency Latency `json:"creditor_latency"`
+	// PlainDebtorLatency and PlainCreditorLatency are those at the members without a role.
+	PlainDebtorLatency   Latency            `json:"plain_debtor_latency"`
+	PlainCreditorLatency Latency            `json:"plain_creditor_latency"`
+	Regions              map[string]Latency `json:"regions"`
 	// ExcludedCount is the transfers of members whose node was down, cut off or catching up.
 	ExcludedCount int `json:"excluded_count"`
 }
@@ -138,7 +141,8 @@ func (r *Report) addLatencies(l *latencies) {
 	for index, phase := range l.phases {
 		measured := &l.byPhase[index]
 		report := PhaseReport{phase.name, Number(phase.start.Seconds()), Number(phase.end.Seconds()),
-			measured.all.summarizeLatency(), measured.creditor.summarizeLatency(), map[string]Latency{}, measured.excludedCount}
+			measured.all.summarizeLatency(), measured.creditor.summarizeLatency(), measured.plainDebtor.summarizeLatency(), measured.plainCreditor.summarizeLatency(),
+			map[string]Latency{}, measured.excludedCount}
 		for region := range measured.byRegion {
 			if latency := measured.byRegion[region].summarizeLatency(); latency.Count > 0 {
 				report.Regions[devnet.Regions[region]] = latency
