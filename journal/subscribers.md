@@ -75,7 +75,11 @@ seeds before subscribers, and with 3 after, among them its own. The trace showed
 | Extrapolated from all own operations | 3 | 3.7, 3.6, 3.4, 4.3 |
 | Only the visible one | 0 | 5.4, 8.3, 7.0, 8.6 |
 | At most 1.5 times the visible one | 1 | 5.3, 4.6, 4.2, 6.0 |
-| Extrapolated without the resent operations (chosen) | 1, a single transfer | 5.9, 3.6, 3.7, 4.6 |
+| Extrapolated without the resent operations | 1 | 5.9, 3.6, 3.7, 4.6; 6.1 with fast senders |
+| The same, only while producers report no queue | 1 | 3.7, 3.6, 3.4, 4.3; 7.3 with fast senders |
+| The same, only while finality keeps up (chosen) | 2 | 4.4, 3.6, 3.4, 4.6; 4.4 with fast senders |
+
+The gain is within the noise of 20 seeds. That test offers 89% of the capacity that nodes assume, so it stays close to its limit.
 
 ## Tests that assumed that every node is a holder
 

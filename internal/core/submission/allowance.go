@@ -126,12 +126,13 @@ func (r *Router) updateAllowance(now time.Time) {
 	windowCost := max(1, capacity*windowSeconds)
 	getUsage := func(backlog, load float64) float64 { return (backlog + load*pacingTime.Seconds()) / windowCost }
 	allowance.WindowUsage = getUsage(backlog, load)
-	// Resent operations may only have met a slow producer, so they do not stand for other members' when an overload starts.
-	getStartUsage := func() float64 {
-		return getUsage(estimateTotal(visibleBacklog, r.getPendingCost()-r.getResentCost(), ownShare), load)
+	// While finality keeps up, resent operations have only met a slow producer, and do not stand for other members'.
+	finalAge := now.Sub(r.config.Network.GetSlotTime(r.final.Slot))
+	if !wasOverloaded && allowance.WindowUsage > 1 && finalAge < baseLatency+queueTime/2 {
+		allowance.WindowUsage = getUsage(estimateTotal(visibleBacklog, r.getPendingCost()-r.getResentCost(), ownShare), load)
 	}
 	switch {
-	case !wasOverloaded && load > minCapacity && allowance.WindowUsage > 1 && getStartUsage() > 1:
+	case !wasOverloaded && load > minCapacity && allowance.WindowUsage > 1:
 		window.serviceRate, window.finalizedAt, window.isConfirmed = max(window.serviceRate, initialShare*capacity), now.Add(-baseLatency), false
 		allowance.LimitedUntil = now.Add(limitHoldTime)
 	case !wasOverloaded:
