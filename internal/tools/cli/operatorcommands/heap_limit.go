@@ -16,6 +16,9 @@ const (
 	otherMemoryBytes    = 148 << 20
 	minHeapLimitBytes   = 256 << 20
 	usualHeapLimitBytes = 1200 << 20
+	// offHeapShareDivisor gives a node whose arrays exceed the budget by themselves a heap in proportion to them.
+	// Without it, the collector takes the CPU as soon as requests wait (journal/many-accounts.md).
+	offHeapShareDivisor = 3
 	heapLimitInterval   = time.Second
 	// minHeapGrowthBytes is the least allocation between two collections. A node allocates for every
 	// transfer of the network but keeps little (journal/cpu-per-transfer.md).
@@ -29,7 +32,8 @@ const (
 // can grow by a fifth, because a limit near the live heap makes the collector run continuously. The runtime
 // also counts overheadBytes toward the limit.
 func computeHeapLimit(machineBytes, offHeapBytes, liveHeapBytes, overheadBytes int64) int64 {
-	preferredBytes := max(min(usualHeapLimitBytes, memoryBudgetBytes-offHeapBytes), liveHeapBytes*6/5+overheadBytes)
+	budgetBytes := max(memoryBudgetBytes-offHeapBytes, offHeapBytes/offHeapShareDivisor)
+	preferredBytes := max(min(usualHeapLimitBytes, budgetBytes), liveHeapBytes*6/5+overheadBytes)
 	return max(minHeapLimitBytes, min(preferredBytes, machineBytes-max(machineBytes/16, otherMemoryBytes)-offHeapBytes))
 }
 

@@ -16,7 +16,8 @@ func TestHeapLimitLeavesRoomForOffHeapArrays(t *testing.T) {
 		"large heap on a large machine":   {65536, 1400, 4000, 4900},
 		"large heap on a small machine":   {4096, 1400, 2000, 2440},
 		"small container":                 {1024, 100, 100, 776},
-		"arrays above the budget":         {4096, 3000, 100, 256},
+		"arrays above the budget":         {4096, 3000, 100, 840},
+		"100 million accounts":            {8192, 5600, 100, 1200},
 	} {
 		if actualMiB := computeHeapLimit(test.machineMiB<<20, test.offHeapMiB<<20, test.liveHeapMiB<<20, 100<<20) >> 20; actualMiB != test.expectedMiB {
 			t.Errorf("%s: expected %d MiB, actual %d MiB", name, test.expectedMiB, actualMiB)
