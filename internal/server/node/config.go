@@ -59,7 +59,9 @@ type Config struct {
 	AccessLogger *slog.Logger
 	// SyncLog is that of api.Config.
 	SyncLog func()
-	Hooks   Hooks
+	// ReportParameters, unless nil, receives the parameters of the final state at the start, and after each epoch.
+	ReportParameters func(*protocol.Parameters)
+	Hooks            Hooks
 
 	// hasLiveEpoch is set if the node verified an epoch that is not read-only before its last restart.
 	hasLiveEpoch bool

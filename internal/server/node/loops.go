@@ -7,12 +7,13 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 )
 
 const (
 	// maxEventBatchCount bounds the events between two Advance calls.
 	maxEventBatchCount = 64
-	// maxUnwrittenBytes pauses the core while the disk is this far behind.
+	// maxUnwrittenBytes pauses the core while the disk is this far behind. It is for the default capacity.
 	maxUnwrittenBytes = 64 << 20
 	// statusInterval is the longest time for which the published status is reused after a step of the core, and
 	// idleStatusInterval without one.
@@ -105,6 +106,15 @@ func (n *node) reportProgress(progress replica.Progress) {
 	}
 }
 
+// applyCapacity sizes the caches and the heap for the capacity of the final state.
+func (n *node) applyCapacity() {
+	parameters := &n.state.GetHead().Configuration.Parameters
+	n.blocks.SetCacheSize(parameters.ScaleLimit(blockstore.DefaultCacheSizeBytes))
+	if n.ReportParameters != nil {
+		n.ReportParameters(parameters)
+	}
+}
+
 // requestDueFlush syncs a large backlog of bodies, and returns its size.
 func (n *node) requestDueFlush() (unwrittenBytes int) {
 	unwrittenBytes, needsFlush := n.blocks.GetBacklog()
@@ -117,7 +127,7 @@ func (n *node) requestDueFlush() (unwrittenBytes int) {
 func (n *node) waitForDisk(ctx context.Context) {
 	for ctx.Err() == nil {
 		unwrittenBytes := n.requestDueFlush()
-		if unwrittenBytes < maxUnwrittenBytes && !n.replica.GetBacklog().IsFull() {
+		if unwrittenBytes < n.network.GetCurrentEpoch().Parameters.ScaleLimit(maxUnwrittenBytes) && !n.replica.GetBacklog().IsFull() {
 			return
 		}
 		time.Sleep(time.Millisecond)
@@ -174,6 +184,7 @@ func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(T) err
 
 // runCommits writes final diffs to the state store, apart from the vote path, and reports them.
 func (n *node) runCommits(ctx context.Context) error {
+	n.applyCapacity()
 	for {
 		select {
 		case <-ctx.Done():
@@ -183,6 +194,7 @@ func (n *node) runCommits(ctx context.Context) error {
 				return err
 			}
 			if commit.Certificate.Checkpoint.EndsEpoch() {
+				n.applyCapacity()
 				if err := n.checkMembership(); err != nil {
 					return err
 				}

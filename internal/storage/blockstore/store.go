@@ -28,9 +28,9 @@ const (
 	// A smaller backlog shares the fsync of the next vote or commit.
 	flushThresholdBytes     = 2 << 20
 	flushThresholdItemCount = 64
-	// maxCachedBytes bounds the decoded blocks that wait for execution. Beyond it the oldest written
+	// DefaultCacheSizeBytes bounds the decoded blocks that wait for execution. Beyond it the oldest written
 	// ones are dropped, and read again when needed.
-	maxCachedBytes = 96 << 20
+	DefaultCacheSizeBytes = 96 << 20
 	// cachedBlockOverheadBytes and cachedOperationOverheadBytes estimate the decoded structures.
 	cachedBlockOverheadBytes     = 1024
 	cachedOperationOverheadBytes = 200
@@ -53,6 +53,7 @@ type Store struct {
 	blocks         map[protocol.Hash]*cachedBlock
 	cacheOrder     []*cachedBlock // Oldest first. It may hold blocks that have left the map.
 	cachedBytes    int
+	cacheSizeBytes int
 	certificates   map[protocol.View]*protocol.Certificate // Those that are not indexed yet.
 }
 
@@ -76,7 +77,7 @@ func openWithSegmentSize(fs vfs.FS, directory string, logger *slog.Logger, segme
 		return nil, errors.Join(err, log.Close())
 	}
 	store := &Store{
-		directory: directory, log: log, index: index,
+		directory: directory, log: log, index: index, cacheSizeBytes: DefaultCacheSizeBytes,
 		blocks: map[protocol.Hash]*cachedBlock{}, certificates: map[protocol.View]*protocol.Certificate{},
 	}
 	if err := store.indexLogTail(); err != nil {
@@ -87,6 +88,13 @@ func openWithSegmentSize(fs vfs.FS, directory string, logger *slog.Logger, segme
 
 // Close closes the store. Additions since the last Flush are lost.
 func (s *Store) Close() error { return errors.Join(s.index.Close(), s.log.Close()) }
+
+// SetCacheSize replaces DefaultCacheSizeBytes from the next Flush on.
+func (s *Store) SetCacheSize(sizeBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.cacheSizeBytes = sizeBytes
+}
 
 // AddBlock adds a block's header and body.
 func (s *Store) AddBlock(block *protocol.Block) {
@@ -196,7 +204,7 @@ func (s *Store) trimCache() {
 	const maxCachedCount = 16_384 // Also ages out blocks that are never merged.
 	for ; len(s.cacheOrder) > 0; s.cacheOrder = s.cacheOrder[1:] {
 		if oldest := s.cacheOrder[0]; oldest.block != nil {
-			if !oldest.isIndexed || (s.cachedBytes <= maxCachedBytes && len(s.cacheOrder) <= maxCachedCount) {
+			if !oldest.isIndexed || (s.cachedBytes <= s.cacheSizeBytes && len(s.cacheOrder) <= maxCachedCount) {
 				return
 			}
 			s.dropBlock(oldest)

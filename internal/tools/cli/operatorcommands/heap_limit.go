@@ -6,11 +6,12 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/offheap"
 )
 
 const (
-	// memoryBudgetBytes is shared by the heap and the off-heap arrays.
+	// memoryBudgetBytes is shared by the heap and the off-heap arrays. It and usualHeapLimitBytes are for the default capacity.
 	memoryBudgetBytes = 2<<30 - otherMemoryBytes
 	// otherMemoryBytes is for the program's code and Pebble's allocations.
 	otherMemoryBytes    = 148 << 20
@@ -31,9 +32,10 @@ const (
 // computeHeapLimit returns what offHeapBytes leave of the budget. As far as machineBytes allow, the heap
 // can grow by a fifth, because a limit near the live heap makes the collector run continuously. The runtime
 // also counts overheadBytes toward the limit.
-func computeHeapLimit(machineBytes, offHeapBytes, liveHeapBytes, overheadBytes int64) int64 {
-	budgetBytes := max(memoryBudgetBytes-offHeapBytes, offHeapBytes/offHeapShareDivisor)
-	preferredBytes := max(min(usualHeapLimitBytes, budgetBytes), liveHeapBytes*6/5+overheadBytes)
+func computeHeapLimit(parameters *protocol.Parameters, machineBytes, offHeapBytes, liveHeapBytes, overheadBytes int64) int64 {
+	usualBytes := int64(parameters.ScaleLimit(usualHeapLimitBytes))
+	budgetBytes := max(memoryBudgetBytes+usualBytes-usualHeapLimitBytes-offHeapBytes, offHeapBytes/offHeapShareDivisor)
+	preferredBytes := max(min(usualBytes, budgetBytes), liveHeapBytes*6/5+overheadBytes)
 	return max(minHeapLimitBytes, min(preferredBytes, machineBytes-max(machineBytes/16, otherMemoryBytes)-offHeapBytes))
 }
 
@@ -67,7 +69,7 @@ func readHeapUsage() (liveHeapBytes, overheadBytes int64) {
 
 // runHeapLimitUpdates lowers the collector's soft limit as the duplicate window's filters grow. The
 // runtime does not count them.
-func runHeapLimitUpdates(ctx context.Context, machineBytes int64) {
+func runHeapLimitUpdates(ctx context.Context, machineBytes int64, getParameters func() *protocol.Parameters) {
 	const averagedIntervalCount = 4 // A goal that oscillates returns pages to the system and faults them in again.
 	allocatedBytes, meanBytesPerInterval := readAllocatedBytes(), int64(0)
 	for ticks := time.Tick(heapLimitInterval); ; {
@@ -75,7 +77,7 @@ func runHeapLimitUpdates(ctx context.Context, machineBytes int64) {
 		allocatedBytes = readAllocatedBytes()
 		meanBytesPerInterval += (allocatedBytes - previousBytes - meanBytesPerInterval) / averagedIntervalCount
 		liveHeapBytes, overheadBytes := readHeapUsage()
-		debug.SetMemoryLimit(computeHeapLimit(machineBytes, offheap.GetMappedBytes(), liveHeapBytes, overheadBytes))
+		debug.SetMemoryLimit(computeHeapLimit(getParameters(), machineBytes, offheap.GetMappedBytes(), liveHeapBytes, overheadBytes))
 		debug.SetGCPercent(computeGCPercent(liveHeapBytes, meanBytesPerInterval))
 		select {
 		case <-ctx.Done():

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"testing"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/offheap"
 )
 
@@ -19,8 +20,16 @@ func TestHeapLimitLeavesRoomForOffHeapArrays(t *testing.T) {
 		"arrays above the budget":         {4096, 3000, 100, 840},
 		"100 million accounts":            {8192, 5600, 100, 1200},
 	} {
-		if actualMiB := computeHeapLimit(test.machineMiB<<20, test.offHeapMiB<<20, test.liveHeapMiB<<20, 100<<20) >> 20; actualMiB != test.expectedMiB {
+		if actualMiB := computeHeapLimit(&protocol.Parameters{}, test.machineMiB<<20, test.offHeapMiB<<20, test.liveHeapMiB<<20, 100<<20) >> 20; actualMiB != test.expectedMiB {
 			t.Errorf("%s: expected %d MiB, actual %d MiB", name, test.expectedMiB, actualMiB)
+		}
+	}
+}
+
+func TestHeapLimitScalesWithTheCapacity(t *testing.T) {
+	for machineMiB, expectedMiB := range map[int64]int64{16384: 3600, 2048: 1400} {
+		if actualMiB := computeHeapLimit(&protocol.Parameters{CapacityPerSecond: 150_000}, machineMiB<<20, 500<<20, 900<<20, 100<<20) >> 20; actualMiB != expectedMiB {
+			t.Errorf("a machine of %d MiB: expected %d MiB, actual %d MiB", machineMiB, expectedMiB, actualMiB)
 		}
 	}
 }
@@ -48,7 +57,7 @@ func TestHeapLimitFollowsAllocateAndFree(t *testing.T) {
 	cancel()
 	requireLimit := func(expectedBytes int64) {
 		t.Helper()
-		runHeapLimitUpdates(ctx, 4<<30)
+		runHeapLimitUpdates(ctx, 4<<30, func() *protocol.Parameters { return &protocol.Parameters{} })
 		if actualBytes := debug.SetMemoryLimit(-1); actualBytes != expectedBytes {
 			t.Errorf("heap limit: expected %d, actual %d", expectedBytes, actualBytes)
 		}

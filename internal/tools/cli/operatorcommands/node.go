@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/config"
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
@@ -50,7 +52,10 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 			if err != nil {
 				return fmt.Errorf("read the machine's memory size, or set GOMEMLIMIT: %w", err)
 			}
-			go runHeapLimitUpdates(command.Context(), int64(machineBytes))
+			var parameters atomic.Pointer[protocol.Parameters]
+			parameters.Store(&protocol.Parameters{})
+			nodeConfig.ReportParameters = parameters.Store
+			go runHeapLimitUpdates(command.Context(), int64(machineBytes), parameters.Load)
 		}
 		if err := prepare(command, *configPath, &nodeConfig); err != nil {
 			return err
