@@ -33,7 +33,8 @@ type logQueue struct {
 	flushRequests  chan struct{} // Ends the wait for logWriteInterval.
 	syncResumeTime atomic.Pointer[time.Time]
 	// writeStartTime is nil between writes.
-	writeStartTime atomic.Pointer[time.Time]
+	writeStartTime   atomic.Pointer[time.Time]
+	wasLastWriteSlow atomic.Bool
 	// accessLogs, unless nil, shares the output.
 	accessLogs *logQueue
 	// unreportedDropCount is the number of dropped records that the log does not mention yet.
@@ -87,7 +88,7 @@ func (q *logQueue) writeBatch() {
 		return
 	}
 	q.writeStartTime.Store(new(time.Now()))
-	defer q.writeStartTime.Store(nil)
+	defer func() { q.wasLastWriteSlow.Store(time.Since(*q.writeStartTime.Swap(nil)) >= minSlowSyncDuration) }()
 	if _, err := q.output.Write(bytes.Join(q.batch, nil)); err != nil {
 		q.countDrops(len(q.batch))
 	} else if count := q.unreportedDropCount.Swap(0); count > 0 {
@@ -107,7 +108,7 @@ func (q *logQueue) hasAccessLogBacklog() bool {
 		return false
 	}
 	startTime := q.accessLogs.writeStartTime.Load()
-	return startTime != nil && time.Since(*startTime) >= minSlowSyncDuration
+	return startTime != nil && (q.wasLastWriteSlow.Load() || time.Since(*startTime) >= minSlowSyncDuration)
 }
 
 // flushRecords waits for the queued records, and reports whether the output took them within timeout.
