@@ -18,4 +18,4 @@ An overflow drops and counts records. Refusing requests instead would let a log 
 **Cost.** `BenchmarkAccessRecord`, three runs on a busy machine: 2.9, 3.0 and 3.1 µs and 433 bytes allocated per record, or 0.5% of a core at 1,600 requests/s.
 
 **Review.** Two defects were found. A wait of 40 ms is below the 50 ms that the bound of 2 s counts, so a reader that the access log saturates delayed every submission without end.
-Submissions now skip the wait during a write of access records, if it or the previous one has lasted 50 ms. Without the previous one, the start of each write still delayed them, which the test showed under the race detector. And only a metric showed drops, which a restart resets, so the log now states their number.
+Submissions now skip the wait while access records wait, if their current or previous write has lasted 50 ms. Without the previous one, the start of each write still delayed them, which the test showed under the race detector. And only a metric showed drops, which a restart resets, so the log now states their number.

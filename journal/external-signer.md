@@ -32,3 +32,19 @@ The outbox stores operations, not its own signatures, so a restart signs again. 
 a restore needs only public keys. A backup needs a signature, so it gets 503 in an outage. It omits an unregistered key that the module has destroyed.
 
 Cancellations and fences are accepted in an outage. A refusal would leave a pending payment with no way to stop it before the signer returns.
+
+## Measurements
+
+`lindqvist-lab bench --scenario steady --nodes 5 --signer-delay 10ms`, on `wan`, with a trace in which one member sends 1,600/s for 45 s with memos of 400 bytes. The nodes shared 8 cores with other work, and had
+their files in memory. Runs alternated, and nothing was refused. The limits are a median of 0.8 s and a p99 of 1.2 s.
+
+| Payment key | Median, s | p99, s | Omitted batches |
+|---|---|---|---|
+| In memory | 0.70, 0.62, 0.64, 0.80, 0.62 | 1.04, 0.87, 0.91, 1.45, 0.88 | 1, 0, 0, 1, 0 |
+| 10 ms per signature | 0.85, 0.68 | 1.44, 1.12 | 12, 3 |
+| The same, with the signing delay added to the router's margin | 0.75, 0.79, 0.70 | 1.09, 1.13, 0.95 | 3, 5, 2 |
+
+The guess that the margin of 25 ms would absorb 10 ms was wrong: a message can have several batches, and the learned margin grows only after a miss. The router now adds a decaying maximum of the wait, up to 300 ms.
+On that machine, the whole load of 8,000/s missed the limits with and without the signer (p99 of 7 s or more), so those runs show nothing.
+
+To check every feature, a temporary overlay made each payment key of the API, command, outbox and node tests an external one. All passed.

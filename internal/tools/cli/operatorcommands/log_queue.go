@@ -108,7 +108,10 @@ func (q *logQueue) hasAccessLogBacklog() bool {
 		return false
 	}
 	startTime := q.accessLogs.writeStartTime.Load()
-	return startTime != nil && (q.wasLastWriteSlow.Load() || time.Since(*startTime) >= minSlowSyncDuration)
+	if q.accessLogs.wasLastWriteSlow.Load() {
+		return startTime != nil || len(q.accessLogs.tasks) > 0
+	}
+	return startTime != nil && time.Since(*startTime) >= minSlowSyncDuration
 }
 
 // flushRecords waits for the queued records, and reports whether the output took them within timeout.
