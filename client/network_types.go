@@ -115,9 +115,10 @@ type Equivocation struct {
 type StatusReport struct {
 	Member string `json:"member"`
 	NodeStatus
-	History    History    `json:"history"`
-	Checkpoint Checkpoint `json:"checkpoint"`
-	Time       time.Time  `json:"time" doc:"The node's clock."`
+	History    History        `json:"history"`
+	Archive    *ArchiveStatus `json:"archive,omitzero" doc:"Absent until the node has polled its peers."`
+	Checkpoint Checkpoint     `json:"checkpoint"`
+	Time       time.Time      `json:"time" doc:"The node's clock."`
 
 	PaymentProblem string `json:"payment_problem,omitzero" doc:"Why this node cannot pay for its member even while its state is ready."`
 

@@ -27,13 +27,11 @@ func readConfirmation(reader *codec.Reader) confirmation {
 	return confirmation{protocol.ReadHash(reader), readRanges(reader, math.MaxInt)}
 }
 
-// storeConfirmation replaces the confirmation. It takes effect even if a full disk refuses the file, since deleting is the remedy for that.
+// storeConfirmation replaces the confirmation and its file, which serves a start on a full disk.
+// It takes effect even if a full disk refuses the file, since deleting is the remedy for that.
 func (s *Service) storeConfirmation(next confirmation) error {
 	previous := s.confirmation.Swap(&next)
-	// The file serves a start on a full disk, which deletes before it connects. So it needs every withdrawal at once, but only whole segments.
-	size := s.Network.Timing.GetSegmentEntryCount()
-	isWithdrawn := len(previous.positions.subtractRanges(next.positions...)) > 0 || previous.assignmentHash != next.assignmentHash
-	if !isWithdrawn && previous.positions.CountPositions()/size == next.positions.CountPositions()/size {
+	if previous.assignmentHash == next.assignmentHash && slices.Equal(previous.positions, next.positions) {
 		return nil
 	}
 	err := s.writeFile(confirmationFileName, next.positions.appendTo(next.assignmentHash.AppendTo(nil)))

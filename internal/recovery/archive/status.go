@@ -81,10 +81,10 @@ func (s *Service) ListWarnings() (warnings []string) {
 		return warnings
 	}
 	if status.UnavailableEntryCount > 0 {
-		warnings = append(warnings, fmt.Sprintf("no reachable node holds %d ledger entries of the archive: see history.archive.ranges", status.UnavailableEntryCount))
+		warnings = append(warnings, fmt.Sprintf("no reachable node holds %d ledger entries of the archive: see archive.ranges", status.UnavailableEntryCount))
 	}
 	if status.UnconfirmedEntryCount > 0 {
-		warnings = append(warnings, fmt.Sprintf("fewer than %d of their %d keepers hold %d ledger entries of the archive: see history.archive.ranges",
+		warnings = append(warnings, fmt.Sprintf("fewer than %d of their %d keepers hold %d ledger entries of the archive: see archive.ranges",
 			status.Quorum, status.KeeperCount, status.UnconfirmedEntryCount))
 	}
 	return warnings

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
@@ -32,9 +33,11 @@ const (
 
 // Config connects a Service to a node. Registerer is optional.
 type Config struct {
-	Network    *protocol.Network
-	Self       protocol.MemberIndex
-	State      *statestore.Store
+	Network *protocol.Network
+	Self    protocol.MemberIndex
+	State   *statestore.Store
+	// Archive, unless nil, serves the entries that State has pruned or holds without their envelopes.
+	Archive    *archive.Store
 	Send       func(protocol.Envelope)
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
@@ -191,14 +194,17 @@ func (s *Service) RunServer(ctx context.Context) error {
 }
 
 func (s *Service) buildResponse(request *Request) (_ *Response, err error) {
-	response := &Response{ID: request.ID}
+	response, readSlotHash, readProvenPage := &Response{ID: request.ID}, s.State.ReadSlotHash, s.State.ReadProvenPage
+	if s.Archive != nil {
+		readSlotHash, readProvenPage = s.Archive.ReadSlotHash, s.Archive.ReadProvenPage
+	}
 	switch {
 	case request.isForCertificates:
 		response.Certificates, err = s.State.ReadBoundingFinalizations(request.FirstPosition, request.EndPosition, maxCertificateCount)
 	case request.LedgerSize == 0:
-		response.SlotHash, err = s.State.ReadSlotHash(request.FirstPosition, request.EndPosition)
+		response.SlotHash, err = readSlotHash(request.FirstPosition, request.EndPosition)
 	default:
-		response.Page, err = s.State.ReadProvenPage(request.FirstPosition, request.EndPosition, request.LedgerSize, maxPageSizeBytes)
+		response.Page, err = readProvenPage(request.FirstPosition, request.EndPosition, request.LedgerSize, maxPageSizeBytes)
 		if isMissing(err) && request.EndPosition == request.FirstPosition+1 {
 			response.Page, err = s.State.ReadOwnProvenPage(request.FirstPosition, request.LedgerSize)
 		}

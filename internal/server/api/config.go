@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
@@ -30,6 +31,8 @@ type Config struct {
 	// Certificate is nil for cleartext.
 	Certificate *httpserver.Certificate
 	Store       *statestore.Store
+	// Archive, unless nil, supplies the ledger pages that Store has pruned.
+	Archive     *archive.Service
 	Submissions *outboxservice.Service
 	Keyring     *memo.Keyring
 	Node        NodeView

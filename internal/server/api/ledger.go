@@ -29,7 +29,12 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	end := min(from+uint64(limit), head.Checkpoint.LedgerSize)
 	if err := s.Store.GetCoverage().CheckRangeIsHeld(from, end); err != nil {
-		return err // A later error could only abort the response.
+		if s.Archive != nil {
+			_, err = s.Archive.FetchEntries(request.Context(), end-1, end)
+		}
+		if err != nil {
+			return err // A later error could only abort the response.
+		}
 	}
 	stream := newResponseStream(writer, binaryContentType)
 	appendEntry := func(entry ledger.Entry) error {
@@ -71,19 +76,30 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	return nil
 }
 
-// streamEntries calls appendEntry for the positions from up to, and excluding, end. It holds no entry
-// while it waits for the client. An error after the first write goes to stream instead of the caller.
+// streamEntries calls appendEntry for the positions from up to, and excluding, end. While it waits for the client,
+// it holds at most one page of the archive. An error after the first write goes to stream instead of the caller.
 func (s *server) streamEntries(ctx context.Context, stream *responseStream, from, end uint64, appendEntry func(ledger.Entry) error) error {
+	var archived []ledger.Entry
 	for position := from; position < end && stream.err == nil; {
-		isFirstStep := position == from
-		err := s.historyWorkers.RunStep(ctx, func() error {
-			entries, err := s.Store.ReadEntries(position, int(min(end-position, readChunkSize)))
+		isFirstStep, isPruned := position == from, false
+		runStep := func() (err error) {
+			entries := archived
+			if len(entries) == 0 {
+				entries, err = s.Store.ReadEntries(position, int(min(end-position, readChunkSize)))
+				isPruned = statestore.IsPruned(err)
+			}
 			for index := 0; index < len(entries) && stream.Len() < stepSizeBytes && err == nil; index++ {
 				err = appendEntry(entries[index])
-				position++
+				position, archived = position+1, archived[min(1, len(archived)):]
 			}
 			return err
-		})
+		}
+		err := s.historyWorkers.RunStep(ctx, runStep)
+		if isPruned && s.Archive != nil { // The wait for a keeper must not occupy a worker.
+			if archived, err = s.fetchArchivedEntries(ctx, position, end); err == nil {
+				err = s.historyWorkers.RunStep(ctx, runStep)
+			}
+		}
 		switch {
 		case err != nil && isFirstStep:
 			return err

@@ -160,18 +160,27 @@ func (s *server) lookUpEntry(request *http.Request) (outbox.State, responseOptio
 	return outbox.NewFinalState(entry), options, nil
 }
 
-func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
+// proveRequestedEntry returns the evidence for a receipt, without the epochs' transitions.
+func (s *server) proveRequestedEntry(request *http.Request) (evidence receiptbuilder.Evidence, _ responseOptions, _ error) {
 	state, options, err := s.lookUpEntry(request)
-	if err != nil {
-		return err
+	if statestore.IsPruned(err) {
+		evidence, err = s.proveArchivedLastEntry(request, err)
+		return evidence, options, err
+	} else if err != nil {
+		return evidence, options, err
 	}
 	s.waitForDecision(request.Context(), state, options)
 	if !state.Status.IsTerminal() || !state.HasPosition() {
 		problem := newProblem(http.StatusConflict, client.CodeNotFinal, "operation %s is %s; only a reserved, final or rejected one has a receipt", state.Operation.ID, state.Status)
 		problem.IsRetryable = !state.Status.IsTerminal()
-		return problem
+		return evidence, options, problem
 	}
-	evidence, err := s.proveState(state)
+	evidence, err = s.proveState(state)
+	return evidence, options, err
+}
+
+func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
+	evidence, options, err := s.proveRequestedEntry(request)
 	if err != nil {
 		return err
 	}

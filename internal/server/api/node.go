@@ -79,6 +79,7 @@ func (s *server) getStatus(writer http.ResponseWriter, _ *http.Request) error {
 		Governance:         s.describeGovernanceHealth(),
 		LowBalanceAccounts: s.Submissions.ListLowBalanceAccounts(),
 		History:            s.describeHistory(),
+		Archive:            s.describeArchive(),
 		Checkpoint:         s.describeCheckpoint(s.Store.GetHead(), status.State == client.NodeReady),
 		Time:               s.GetTime().UTC().Truncate(time.Millisecond),
 	})

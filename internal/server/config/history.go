@@ -11,6 +11,20 @@ import (
 // RetainAll is the value of history.retention that keeps all history.
 const RetainAll = "forever"
 
+// The values of history.archive.
+const (
+	ArchiveAll   = "all"
+	ArchiveShare = "share"
+)
+
+// resolveArchive reports whether the node keeps only its share of the archive.
+func (r *resolver) resolveArchive(f *File) bool {
+	if f.History.Archive != ArchiveAll && f.History.Archive != ArchiveShare {
+		r.recordError("history.archive", fmt.Errorf("%q is neither %q nor %q", f.History.Archive, ArchiveAll, ArchiveShare))
+	}
+	return f.History.Archive == ArchiveShare
+}
+
 // resolveHistory validates the history section. genesis is nil if it could not be read.
 func (r *resolver) resolveHistory(f *File, genesis *protocol.Genesis) snapshot.Settings {
 	settings := snapshot.Settings{MaxReplayEntryCount: f.History.MaxReplayEntries}

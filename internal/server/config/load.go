@@ -65,7 +65,7 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 	r.recordError("member", protocol.ValidateName(f.Member))
 	r.recordError("peer.listen_address", ValidateAddress(f.Peer.ListenAddress))
 	r.resolveConsensus(f, &config)
-	config.History = r.resolveHistory(f, config.Genesis)
+	config.History, config.KeepsOnlyArchiveShare = r.resolveHistory(f, config.Genesis), r.resolveArchive(f)
 	// The file's modification time would not do, because a copy or a new mount renews it.
 	if config.History.EpochsFileTime = f.EpochsFileTime; f.EpochsFile == "" && !f.EpochsFileTime.IsZero() {
 		r.recordError("epochs_file_time", errors.New("epochs_file is required"))

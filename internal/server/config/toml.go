@@ -66,6 +66,7 @@ type File struct {
 	} `toml:"consensus"`
 	History struct {
 		Retention              string `toml:"retention"`
+		Archive                string `toml:"archive"`
 		MaxReplayEntries       uint64 `toml:"max_replay_entries"`
 		AcceptsUnverifiableIDs bool   `toml:"accept_unverifiable_ids"` // Ignored. The files of releases 0.2.0 and 0.3.0 can have it.
 		MaxIDFilterMiB         int    `toml:"max_id_filter_mib"`
@@ -85,6 +86,7 @@ func GetDefaultFile() File {
 	file.Consensus.StallTimeout = consensus.DefaultStallTimeout.String()
 	file.Consensus.VoteDissemination = voterelay.ModeAutomatic.String()
 	file.History.Retention, file.History.MaxReplayEntries = RetainAll, snapshot.DefaultMaxReplayEntryCount
+	file.History.Archive = ArchiveAll
 	file.History.MaxIDFilterMiB = idindex.DefaultMaxFilterSizeBytes >> 20
 	file.Log.Level, file.Log.Format = "info", "text"
 	return file

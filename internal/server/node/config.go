@@ -53,6 +53,8 @@ type Config struct {
 	VoteDissemination voterelay.Mode
 
 	History snapshot.Settings
+	// KeepsOnlyArchiveShare is archive.Config.KeepsOnlyShare.
+	KeepsOnlyArchiveShare bool
 
 	Logger *slog.Logger
 	// AccessLogger is that of api.Config.

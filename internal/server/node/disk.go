@@ -35,6 +35,7 @@ func (n *node) listStorageWarnings() (warnings []string) {
 	if warning := n.disk.GetWarning(); warning != "" {
 		warnings = append(warnings, warning)
 	}
+	warnings = append(warnings, n.archive.ListWarnings()...)
 	if err := n.snapshots.GetPruningError(); err != nil {
 		warnings = append(warnings, fmt.Sprintf("history beyond the retention period is not being deleted: %v", err))
 	}

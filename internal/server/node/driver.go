@@ -93,6 +93,8 @@ func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.Messa
 		return n.handleTokenFrame(from, messageType, payload)
 	case protocol.FirstOutboxMessageType:
 		return n.handleOutboxFrame(from, messageType, payload)
+	case protocol.FirstArchiveMessageType:
+		return n.archive.HandleFrame(from, messageType, payload)
 	case protocol.FirstBackfillMessageType:
 		return n.backfill.HandleFrame(from, messageType, payload)
 	}

@@ -190,6 +190,9 @@ func (n *node) runCommits(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case commit := <-n.commits:
+			if err := n.archive.PrepareCommit(n.self, commit.Diffs); err != nil {
+				return err
+			}
 			if err := n.state.Commit(commit.Diffs, commit.Certificate); err != nil {
 				return err
 			}

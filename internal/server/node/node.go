@@ -22,6 +22,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
@@ -78,6 +79,7 @@ type node struct {
 	tokens      *tokenstore.Store
 	snapshots   *snapshot.Service
 	backfill    *backfill.Service
+	archive     *archive.Service
 	replica     *replica.Replica
 	scheduler   *cpuscheduler.Scheduler
 
@@ -162,6 +164,7 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	return []func(context.Context) error{
 		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.runHandoff, n.runReplacedHandoff, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
 		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runEpochsWriter, n.runTokenReplication, n.runSignerReports, n.runAgeReports,
+		n.archive.Run, n.archive.RunServer,
 		n.runMemberProbes,
 	}, nil
 }
@@ -172,7 +175,7 @@ func (n *node) newStateConfig() statestore.Config {
 	return statestore.Config{
 		Directory: n.getPath(stateDirectoryName), FS: n.fileSystem, Network: n.network, Self: n.member, Blocks: n.blocks, Registerer: n.registry, Logger: n.Logger,
 		OpenBalances: func() (io.ReadCloser, error) { return os.Open(n.BalancesFile) }, CapturesSnapshots: true, MaxIDFilterSizeBytes: n.MaxIDFilterSizeBytes,
-		NewReferences: api.NewReferenceFactory(n.member, n.Keys.Memo),
+		NewReferences: api.NewReferenceFactory(n.member, n.Keys.Memo), KeepEntries: n.keepEntries,
 	}
 }
 
@@ -288,7 +291,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 	}
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
-		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Submissions: n.submissions, Keyring: keyring, Scheduler: n.scheduler,
+		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Archive: n.archive, Submissions: n.submissions, Keyring: keyring, Scheduler: n.scheduler,
 		GetReachability: n.memberProbes.GetReachability,
 		Node:            n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger, AccessLogger: n.AccessLogger,
 		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError, SyncLog: n.SyncLog,

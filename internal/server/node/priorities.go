@@ -56,7 +56,7 @@ func selectWorkClass(epoch *protocol.Epoch, self, from protocol.MemberIndex, mes
 // selectLane keeps votes and requests apart from blocks, and live blocks apart from bulk history.
 func selectLane(message protocol.Message) transport.Lane {
 	messageType := message.GetType()
-	if replica.IsBulk(message) || snapshot.IsBulk(message) || messageType.GetRange() == protocol.FirstBackfillMessageType {
+	if replica.IsBulk(message) || snapshot.IsBulk(message) || messageType.GetRange() == protocol.FirstBackfillMessageType || messageType.GetRange() == protocol.FirstArchiveMessageType {
 		return transport.LaneHistory
 	}
 	_, isAnchor := message.(*catchup.AnchorResponse)

@@ -54,7 +54,8 @@ func (n *node) getSnapshotDirectory() snapshot.Directory {
 }
 
 func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
-	n.backfill = backfill.NewService(backfill.Config{Network: n.network, Self: n.self, State: n.state, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger})
+	n.openArchive()
+	n.backfill = backfill.NewService(backfill.Config{Archive: n.archive.Store, Network: n.network, Self: n.self, State: n.state, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger})
 	n.snapshots, err = snapshot.Open(snapshot.Config{
 		Settings: n.History, Directory: n.getSnapshotDirectory(), Network: n.network, Self: n.self, Signer: consensusSigner,
 		State: n.state, Blocks: n.blocks, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
@@ -64,7 +65,9 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 		return err
 	}
 	// Consensus has not started, so no new block competes for the remaining space.
-	err = n.snapshots.PruneBeforeCommits(n.disk.IsSpaceCritical, n.checkIsRunning)
+	if n.disk.IsSpaceCritical() {
+		err = errors.Join(n.archive.DeleteSurplus(), n.snapshots.PruneBeforeCommits(n.disk.IsSpaceCritical, n.checkIsRunning))
+	}
 	if errors.Is(err, context.Canceled) {
 		err = nil // Every component stops as soon as it runs.
 	}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+)
+
+// fetchArchivedEntries returns the first entries of [first, end), which the store lacks, with the envelopes of the member's own where it has those.
+func (s *server) fetchArchivedEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
+	entries, err := s.Archive.FetchEntries(ctx, first, end)
+	for index, entry := range entries {
+		if entry.Operation.LacksEnvelope() && entry.Operation.IsParty(s.Self) {
+			if own, err := s.Store.ReadOwnEntry(entry.Position); err == nil {
+				entries[index] = own
+			} else if !statestore.IsPruned(err) {
+				return nil, err
+			}
+		}
+	}
+	return entries, err
+}
+
+// proveArchivedLastEntry serves the receipt that ends an export, if the ledger has had no entry within the retention period. No decision
+// can follow that entry. The result is cause, the store's error, unless request names that entry and its position.
+func (s *server) proveArchivedLastEntry(request *http.Request, cause error) (receiptbuilder.Evidence, error) {
+	query := newQueryParser(request)
+	position := query.parseUint("position", 0, ^uint64(0))
+	key, err := s.parseOperationKey(request)
+	if err != nil || s.Archive == nil || query.Get("position") == "" || position+1 != s.Store.GetHead().Checkpoint.LedgerSize {
+		return receiptbuilder.Evidence{}, cause
+	}
+	proof, err := s.Archive.FetchLastEntry(request.Context())
+	if err != nil || proof.Entry.Position != position || proof.Entry.Operation.GetKey() != key {
+		return receiptbuilder.Evidence{}, cause
+	}
+	return receiptbuilder.Evidence{Entry: proof.Entry, InclusionPath: proof.InclusionPath, Certificate: proof.Certificate}, nil
+}
+
+// describeArchive returns nil until the node has polled its peers.
+func (s *server) describeArchive() *client.ArchiveStatus {
+	if s.Archive == nil {
+		return nil
+	}
+	status := s.Archive.GetStatus()
+	if status.KeeperCount == 0 {
+		return nil
+	}
+	description := &client.ArchiveStatus{
+		KeeperCount: status.KeeperCount, RequiredKeeperCount: status.Quorum, Ranges: []client.ArchiveRange{},
+		UnconfirmedEntryCount: status.UnconfirmedEntryCount, UnavailableEntryCount: status.UnavailableEntryCount, MissingEntryCount: status.MissingEntryCount,
+	}
+	for _, kept := range status.Ranges {
+		description.Ranges = append(description.Ranges, client.ArchiveRange{FirstPosition: kept.First, EndPosition: kept.End, KeeperCount: kept.KeeperCount})
+	}
+	return description
+}
