@@ -99,16 +99,28 @@ func requireExplicitGap(t *testing.T, joiner devnet.Node, gap client.HistoryGap)
 	}
 }
 
-// waitForLastingGap returns the only gap of node 3, once no peer holds a part of it to backfill.
-func waitForLastingGap(t *testing.T, cluster *labnet.Cluster) client.HistoryGap {
+// startWithLastingGap deletes what the peers have archived, and starts node 3. It returns that node's only gap, once no peer
+// holds a part of it to backfill.
+func startWithLastingGap(t *testing.T, cluster *labnet.Cluster) (gap client.HistoryGap) {
 	t.Helper()
-	joiner := devnettest.NewClient(t, cluster.Nodes[3], nil)
-	hasGap := func(status client.StatusReport) bool { return len(status.History.MemberGaps) == 1 }
-	endPosition := waitForStatus(t, joiner, "a start from a snapshot", hasGap).History.MemberGaps[0].To.Position
 	for _, node := range cluster.Nodes[:3] {
-		waitForStatus(t, devnettest.NewClient(t, node, nil), "pruning", func(status client.StatusReport) bool { return status.History.FirstPosition > endPosition })
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "archive", "*", "*[0-9]"))
+		for _, path := range paths {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+		devnettest.RequireNoError(t, err)
 	}
-	return waitForStatus(t, joiner, "the remaining gap", hasGap).History.MemberGaps[0]
+	devnettest.RequireNoError(t, cluster.StartNode(3))
+	joiner := devnettest.NewClient(t, cluster.Nodes[3], nil)
+	waitForStatus(t, joiner, "the remaining gap", func(status client.StatusReport) bool {
+		if len(status.History.MemberGaps) != 1 {
+			return false
+		}
+		gap = status.History.MemberGaps[0]
+		_, err := joiner.ReadLedger(t.Context(), client.LedgerQuery{From: gap.To.Position - 1, Limit: 1, OmitMemos: true})
+		return client.HasCode(err, client.CodeHistoryPruned)
+	})
+	return gap
 }
 
 func TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer(t *testing.T) {
@@ -150,16 +162,15 @@ func TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer(t *testing.T) {
 	requireReceipt(t, peer, missed)
 	// A node that is less than 15 s behind asks for blocks by hash, which the peers' last log segment still has.
 	waitForStatus(t, peer, "a distant checkpoint", func(status client.StatusReport) bool { return status.Checkpoint.Time.Sub(killedAt) > 16*time.Second })
-	devnettest.RequireNoError(t, cluster.StartNode(3))
-	requireExplicitGap(t, cluster.Nodes[3], waitForLastingGap(t, cluster))
+	requireExplicitGap(t, cluster.Nodes[3], startWithLastingGap(t, cluster))
 	devnettest.RequireTransfer(t, joiner, early)
 	requireReceipt(t, joiner, early)
 	_, err = joiner.GetTransfer(t.Context(), missed.Debtor, missed.ID, client.Options{})
 	_ = requireGone(t, "a transfer in the gap", err)
 
 	// The node loses its disk, and must not pay a repeated request again.
-	devnettest.RequireNoError(t, errors.Join(cluster.KillNode(3), os.RemoveAll(cluster.Nodes[3].DataDirectory), cluster.StartNode(3)))
-	requireExplicitGap(t, cluster.Nodes[3], waitForLastingGap(t, cluster))
+	devnettest.RequireNoError(t, errors.Join(cluster.KillNode(3), os.RemoveAll(cluster.Nodes[3].DataDirectory)))
+	requireExplicitGap(t, cluster.Nodes[3], startWithLastingGap(t, cluster))
 	_, err = joiner.SubmitTransfer(t.Context(), earlyRequest, client.Options{Wait: true})
 	if problem := requireGone(t, "a repeated transfer", err); problem.IsRetryable || problem.Position == nil || *problem.Position != *early.Position {
 		t.Fatalf("problem %+v, expected the position %d", problem, *early.Position)

@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: The node lacks some of its member's entries, so statements and events are incomplete.
           description: See "A gap in the history".
+      - alert: LindqvistArchiveAtRisk
+        expr: lindqvist_archive_unconfirmed_entries > 0 or lindqvist_archive_unavailable_entries > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Fewer than two thirds of their keepers hold some of the ledger's entries.
+          description: See "The archive has too few keepers".
       - alert: LindqvistFinalitySlow
         expr: histogram_quantile(0.99, rate(lindqvist_checkpoint_delay_seconds_bucket[5m])) > 8
         for: 10m

@@ -46,6 +46,17 @@ tests:
         eval_time: 15m
         exp_samples: [{labels: '{alertname="LindqvistHistoryGap"}', value: 1}]
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+  - name: the archive alerts until its keepers are back
+    interval: 1m
+    input_series:
+      - {series: 'lindqvist_archive_unconfirmed_entries{instance="few"}', values: 500x40 0x10}
+      - {series: 'lindqvist_archive_unconfirmed_entries{instance="none"}', values: 0x50}
+      - {series: 'lindqvist_archive_unavailable_entries{instance="none"}', values: 500x40 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{alertname="LindqvistArchiveAtRisk"}', value: 2}]
+      - {expr: ALERTS, eval_time: 45m, exp_samples: []}
   - name: an expiring certificate and a blocked log reader
     interval: 1m
     input_series:

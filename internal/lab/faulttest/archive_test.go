@@ -196,7 +196,9 @@ func TestSharesOutliveACommitteeChangeARemovalAPowerLossAndWipedParties(t *testi
 	}
 
 	// The ledger is idle, so the nodes have pruned its last entry too.
-	ledgerSize := c.waitForStatus(t, secondary, func(status client.StatusReport) bool { return status.History.FirstPosition == status.Checkpoint.LedgerSize }).Checkpoint.LedgerSize
+	ledgerSize := c.waitForStatus(t, secondary, func(status client.StatusReport) bool {
+		return status.History.FirstPosition == status.Checkpoint.LedgerSize
+	}).Checkpoint.LedgerSize
 	c.requireAudit(secondary)
 	c.requireAudit(2)
 	require.Len(t, c.readLedger(t, 0, ledgerSize), int(ledgerSize))
@@ -235,7 +237,9 @@ func TestUpgradedNodesKeepTheHistoryThatReleasedNodesPrune(t *testing.T) {
 		c.waitForStatus(t, index, isReady)
 	}
 	expected := []client.ArchiveRange{{EndPosition: 21}, {FirstPosition: 21, EndPosition: 51, KeeperCount: 5}}
-	c.waitForStatus(t, 0, func(status client.StatusReport) bool { return status.Archive != nil && slices.Equal(expected, status.Archive.Ranges) })
+	c.waitForStatus(t, 0, func(status client.StatusReport) bool {
+		return status.Archive != nil && slices.Equal(expected, status.Archive.Ranges)
+	})
 	c.requireMemos(t, 0, lost)
 	_, err := c.singleAttemptClients[0].ReadLedger(t.Context(), client.LedgerQuery{OmitMemos: true})
 	require.True(t, client.HasCode(err, client.CodeHistoryPruned), fmt.Sprint(err))

@@ -70,8 +70,9 @@ func TestShorterRetentionRecoversANodeWithAFullDisk(t *testing.T) {
 	const index, longRetention = signerCount, "720h"
 	timing := protocol.GetDefaultTiming()
 	timing.MergeDepthMs, timing.EpochGraceMs = 4000, 4000
+	timing.ArchiveKeeperCount = signerCount // The node is no keeper of the first segment, which no retention period would free.
 	c := startCluster(t, devnet.Layout{NodeCount: signerCount + 1, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
-		file.History.Retention = longRetention
+		file.History.Retention, file.History.Archive = longRetention, config.ArchiveShare
 		return nil
 	}})
 	for sumAllocatedBytes(c.getPath(index, "reserve")) < diskmonitor.ReserveSizeBytes {

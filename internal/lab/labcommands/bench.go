@@ -76,6 +76,8 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.IntVar(&options.Slots.K, "k", 0, "GHOSTDAG's k in genesis (default 32, or the honest anticone size if that is higher)")
 	flags.DurationVar(&options.MergeDepth, "merge-depth", 0, "merge depth in genesis, and so the time between snapshots (default 20m)")
 	flags.Uint64Var(&spec.MaxReplayEntryCount, "max-replay-entries", 0, "set history.max_replay_entries")
+	flags.StringVar(&spec.Archive, "archive", "", "set history.archive: all or share")
+	flags.DurationVar(&spec.Retention, "retention", 0, "set history.retention")
 	spec.UsesDatagrams = flags.Bool("datagrams", config.DefaultUsesDatagrams, "set peer.datagrams; a link that a node emulates itself stays on TCP")
 	voteDissemination := flags.String("vote-dissemination", voterelay.ModeAutomatic.String(), "set consensus.vote_dissemination: auto, direct or regional")
 	flags.StringSliceVar(&spec.Hosts, "hosts", nil, "`NAMES` of the machines that run the host command, region by region")

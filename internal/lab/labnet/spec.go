@@ -55,6 +55,7 @@ type Spec struct {
 	DisableStallRefusal bool
 
 	Retention           time.Duration
+	Archive             string // Empty keeps the default of history.archive.
 	MaxReplayEntryCount uint64
 	VoteDissemination   voterelay.Mode
 	UsesDatagrams       *bool // Nil keeps the default of peer.datagrams.
@@ -115,6 +116,7 @@ func (s *Spec) adjustConfig(directory string, file *config.File) error {
 		file.Peer.UsesDatagrams = *s.UsesDatagrams
 	}
 	file.History.MaxReplayEntries = cmp.Or(s.MaxReplayEntryCount, file.History.MaxReplayEntries)
+	file.History.Archive = cmp.Or(s.Archive, file.History.Archive)
 	if s.Retention != 0 {
 		file.History.Retention = s.Retention.String()
 	}

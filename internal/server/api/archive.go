@@ -10,6 +10,18 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
+// checkRangeIsAvailable returns a PrunedError if [first, end) continues beyond a range of the store, and the archive lacks the entry after that.
+func (s *server) checkRangeIsAvailable(ctx context.Context, first, end uint64) error {
+	err := s.Store.GetCoverage().CheckRangeIsHeld(first, end)
+	for _, heldEnd := range s.Store.IterateHeldRanges() {
+		if err != nil && s.Archive != nil && first < heldEnd {
+			_, err = s.Archive.FetchEntries(ctx, heldEnd, heldEnd+1)
+			break
+		}
+	}
+	return err
+}
+
 // fetchArchivedEntries returns the first entries of [first, end), which the store lacks, with the envelopes of the member's own where it has those.
 func (s *server) fetchArchivedEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
 	entries, err := s.Archive.FetchEntries(ctx, first, end)

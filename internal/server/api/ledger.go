@@ -28,13 +28,8 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 	}
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	end := min(from+uint64(limit), head.Checkpoint.LedgerSize)
-	if err := s.Store.GetCoverage().CheckRangeIsHeld(from, end); err != nil {
-		if s.Archive != nil {
-			_, err = s.Archive.FetchEntries(request.Context(), end-1, end)
-		}
-		if err != nil {
-			return err // A later error could only abort the response.
-		}
+	if err := s.checkRangeIsAvailable(request.Context(), from, end); err != nil {
+		return err // A later error could only abort the response.
 	}
 	stream := newResponseStream(writer, binaryContentType)
 	appendEntry := func(entry ledger.Entry) error {

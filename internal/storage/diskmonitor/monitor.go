@@ -152,5 +152,5 @@ func (m *Monitor) updateWarning(now time.Time) {
 		m.warning.Store(nil)
 		return
 	}
-	m.warning.Store(new(fmt.Sprintf("the disk of %s %s, with %d MiB free: enlarge it, or shorten history.retention", m.Directory, condition, usage.AvailBytes>>20)))
+	m.warning.Store(new(fmt.Sprintf("the disk of %s %s, with %d MiB free: enlarge it, or shorten history.retention with history.archive = \"share\"", m.Directory, condition, usage.AvailBytes>>20)))
 }
