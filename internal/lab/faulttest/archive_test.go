@@ -44,7 +44,7 @@ func (c *cluster) payWithMemos(t *testing.T, transferCount int, debtors, credito
 		require.NoError(t, err)
 		for _, result := range paid {
 			require.NotNil(t, result.Operation, "%+v", result)
-			require.Equal(t, client.StatusFinal, result.Operation.Status)
+			require.Equal(t, client.StatusFinal, result.Status)
 		}
 		results = append(results, paid...)
 	}

@@ -67,10 +67,10 @@ func sumAllocatedBytes(path string) (sizeBytes uint64) {
 
 func TestShorterRetentionRecoversANodeWithAFullDisk(t *testing.T) {
 	testtier.RequireFull(t)
-	const index, longRetention = signerCount, "720h"
+	const index, longRetention = 3, "720h"
 	timing := protocol.GetDefaultTiming()
 	timing.MergeDepthMs, timing.EpochGraceMs = 4000, 4000
-	timing.ArchiveKeeperCount = signerCount // The node is no keeper of the first segment, which no retention period would free.
+	timing.ArchiveKeeperCount = signerCount // No retention period frees a keeper's segments. This member alone is no keeper of the first.
 	c := startCluster(t, devnet.Layout{NodeCount: signerCount + 1, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
 		file.History.Retention, file.History.Archive = longRetention, config.ArchiveShare
 		return nil

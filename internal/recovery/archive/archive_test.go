@@ -355,6 +355,8 @@ func TestHistoryThatReleasedNodesPrunedIsReportedAndStallsNothing(t *testing.T) 
 			}, node.GetStatus())
 			_, err := node.FetchEntries(t.Context(), 0, 1)
 			require.True(t, statestore.IsPruned(err), err)
+			require.True(t, statestore.IsPruned(node.CheckRangeIsAvailable(t.Context(), 0, uint64(len(c.entries)))))
+			require.NoError(t, node.CheckRangeIsAvailable(t.Context(), lost[0].End, uint64(len(c.entries))))
 		}
 	})
 }

@@ -34,7 +34,7 @@ func (s *Service) runPolls(ctx context.Context) {
 		if s.getLedgerSize() == 0 || s.IsCatchingUp() {
 			continue
 		}
-		if err := polls.runRound(ctx); err != nil {
+		if err := polls.runRound(ctx); err != nil && ctx.Err() == nil {
 			s.Logger.Error("the archive's confirmations cannot be stored", "error", err)
 			s.metrics.failures.Inc()
 		}
@@ -53,7 +53,7 @@ func (p *poller) runRound(ctx context.Context) error {
 		sleepFor(ctx, min(p.tickInterval, p.mergeDepth/4/time.Duration(len(peers))))
 	}
 	if group.Wait(); ctx.Err() != nil { // The end of ctx makes peers look silent.
-		return nil
+		return ctx.Err()
 	}
 	inventories := map[protocol.MemberIndex]inventory{p.Self: p.getOwnInventory()}
 	for _, peer := range peers {

@@ -37,6 +37,21 @@ func (s *Service) FetchEntries(ctx context.Context, first, end uint64) ([]ledger
 	return received.Entries, nil
 }
 
+// CheckRangeIsAvailable returns a PrunedError if FetchEntries fails at the start of a part of [first, end) that neither the node nor
+// any peer's inventory has.
+func (s *Service) CheckRangeIsAvailable(ctx context.Context, first, end uint64) error {
+	missing := newRanges(Range{first, end}).subtractRanges(s.getReadableRanges()...)
+	if assessed := s.assessment.Load(); assessed != nil {
+		missing = missing.subtractRanges(assessed.heldRanges.subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})...)
+	}
+	for _, part := range missing {
+		if _, err := s.FetchEntries(ctx, part.First, part.First+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // FetchLastEntry returns the ledger's last entry with its audit path in the head, also after the node has pruned it. The ledger must not be empty.
 func (s *Service) FetchLastEntry(ctx context.Context) (statestore.EntryProof, error) {
 	head := s.State.GetHead()

@@ -115,13 +115,22 @@ func (s *Store) markFiltered(positions ...Range) error {
 	return nil
 }
 
-// getWholeStateRanges returns the positions at which the state store has whole entries.
-func (s *Store) getWholeStateRanges() Ranges {
+func (s *Store) getStateRanges() Ranges {
 	var held []Range
 	for first, end := range s.State.IterateHeldRanges() {
 		held = append(held, Range{first, end})
 	}
-	return newRanges(held...).subtractRanges(*s.filteredRanges.Load()...)
+	return newRanges(held...)
+}
+
+// getWholeStateRanges returns the positions at which the state store has whole entries.
+func (s *Store) getWholeStateRanges() Ranges {
+	return s.getStateRanges().subtractRanges(*s.filteredRanges.Load()...)
+}
+
+// getReadableRanges returns the positions that ReadEntries serves, with or without their envelopes.
+func (s *Store) getReadableRanges() Ranges {
+	return s.getStateRanges().addRanges(s.chunks.getHeldRanges()...)
 }
 
 // GetWholeRanges returns the positions whose entries the node holds durably and with their envelopes.
@@ -258,11 +267,7 @@ func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) 
 	if headSize := s.getLedgerSize(); first >= end || end > ledgerSize || ledgerSize > headSize {
 		return statestore.ProvenPage{}, fmt.Errorf("%w: expected first position %d < end position %d <= ledger size %d <= held size %d", statestore.ErrOutOfRange, first, end, ledgerSize, headSize)
 	}
-	held := s.chunks.getHeldRanges()
-	for stateFirst, stateEnd := range s.State.IterateHeldRanges() {
-		held = held.addRanges(Range{stateFirst, stateEnd})
-	}
-	last, isHeld := held.findRange(end - 1)
+	last, isHeld := s.getReadableRanges().findRange(end - 1)
 	if first = max(first, last.First); !isHeld {
 		first = end - 1 // The read reports the missing entry.
 	}

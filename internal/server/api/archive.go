@@ -10,16 +10,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
-// checkRangeIsAvailable returns a PrunedError if [first, end) continues beyond a range of the store, and the archive lacks the entry after that.
+// checkRangeIsAvailable returns a PrunedError if a read of [first, end) would fail after its start.
 func (s *server) checkRangeIsAvailable(ctx context.Context, first, end uint64) error {
-	err := s.Store.GetCoverage().CheckRangeIsHeld(first, end)
-	for _, heldEnd := range s.Store.IterateHeldRanges() {
-		if err != nil && s.Archive != nil && first < heldEnd {
-			_, err = s.Archive.FetchEntries(ctx, heldEnd, heldEnd+1)
-			break
-		}
+	if coverage := s.Store.GetCoverage(); s.Archive == nil || first >= coverage.FirstPosition {
+		return coverage.CheckRangeIsHeld(first, end)
 	}
-	return err
+	return s.Archive.CheckRangeIsAvailable(ctx, first, end)
 }
 
 // fetchArchivedEntries returns the first entries of [first, end), which the store lacks, with the envelopes of the member's own where it has those.
