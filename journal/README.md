@@ -102,7 +102,10 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 ## Storage
 
 - [The account store](account-store.md)
+- [100 million accounts](many-accounts.md)
 - [The duplicate index](duplicate-index.md)
+- [Look-ups of new IDs in an old ledger](old-ids.md)
+- [The parts of the state store](state-store-parts.md)
 - [The member history as a log with one index](member-history.md)
 - [Snapshots and retention](snapshots.md)
 - [Recovering the member's history after a snapshot](backfill.md)
