@@ -51,7 +51,7 @@ func (h *history) newDuplicateCheck(file *File, index int) *client.DuplicateChec
 		check.SincePosition = h.reference.firstPosition
 	}
 	if file.Payments[index].ordinal > 0 {
-		check.Origin = h.reference.ids.deriveManifestID(0)
+		check.Origin = h.reference.origin
 	}
 	return check
 }

@@ -41,6 +41,8 @@ func loadHistory(ctx context.Context, reader attemptReader, file *File) (loaded 
 type referenceHistory struct {
 	reader attemptReader
 	ids    referenceIDs
+	// origin is the DuplicateCheck.Origin of the rows.
+	origin string
 	manifestLog
 	// rows has the attempts of each ordinal, from 1, that the file has or that an earlier run can have paid.
 	rows []attempts
@@ -54,6 +56,7 @@ func loadReference(ctx context.Context, reader attemptReader, reference string, 
 	if h.ids, err = selectReferenceIDs(ctx, reader, reference); err != nil {
 		return nil, err
 	}
+	h.origin = h.ids.deriveManifestID(0)
 	if h.manifestLog, err = readManifests(ctx, reader, h.ids); err != nil {
 		return nil, err
 	}

@@ -22,10 +22,18 @@ func checkRepeats(element *Element) error {
 	if element == nil || element.Name == supplementElement {
 		return nil
 	}
-	names := map[string]bool{}
+	const maxScannedChildCount = 16 // Above it, a map is faster than the quadratic scan.
+	var names map[string]bool
+	if len(element.Children) > maxScannedChildCount {
+		names = map[string]bool{}
+	}
 	for index, child := range element.Children {
 		isRepeated := names[child.Name]
-		names[child.Name] = true
+		if names != nil {
+			names[child.Name] = true
+		} else {
+			isRepeated = slices.ContainsFunc(element.Children[:index], func(earlier *Element) bool { return earlier.Name == child.Name })
+		}
 		switch {
 		case isRepeated && !slices.Contains(repeatableNames, child.Name) && !slices.Contains(repeatableNames, element.Name+"/"+child.Name):
 			return fmt.Errorf("%s has two values", child.Name)

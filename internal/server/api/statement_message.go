@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -38,19 +40,44 @@ func (s *server) streamStatementMessage(request *http.Request, writer http.Respo
 		err = s.historyWorkers.RunStep(request.Context(), func() (err error) {
 			query.Cursor, query.Limit = page.NextCursor, statementStepEntryCount
 			page, err = s.readStatementPage(account, query)
-			for index := 0; index < len(page.Lines) && err == nil; index++ {
-				var entry *iso20022.StatementEntry
-				if entry, err = s.describeStatementLine(&page.Lines[index], page.Currency, query.omitMemos); err == nil {
-					stream.Write(document.AppendEntry(stream.AvailableBuffer(), entry))
-				}
+			if err != nil {
+				return err
 			}
-			return err
+			return s.appendInParts(stream.Buffer, len(page.Lines), func(output *bytes.Buffer, index int) error {
+				entry, err := s.describeStatementLine(&page.Lines[index], page.Currency, query.omitMemos)
+				if err == nil {
+					output.Write(document.AppendEntry(output.AvailableBuffer(), entry))
+				}
+				return err
+			})
 		})
 	}
 	if stream.err = cmp.Or(stream.err, err); stream.err == nil {
 		stream.err = document.Close()
 	}
 	return nil
+}
+
+// appendInParts calls appendItem with each index below count. If a core is idle, a second goroutine takes the second half.
+func (s *server) appendInParts(output *bytes.Buffer, count int, appendItem func(output *bytes.Buffer, index int) error) error {
+	appendRange := func(output *bytes.Buffer, first, end int) (err error) {
+		for index := first; index < end && err == nil; index++ {
+			err = appendItem(output, index)
+		}
+		return err
+	}
+	if count < minSplitEntryCount || !s.historyWorkers.HasIdleCore() {
+		return appendRange(output, 0, count)
+	}
+	second := acquireBuffer()
+	defer releaseBuffer(second)
+	var group errgroup.Group
+	group.Go(func() error { return appendRange(second, count/2, count) })
+	err := cmp.Or(appendRange(output, 0, count/2), group.Wait())
+	if err == nil {
+		output.Write(second.Bytes())
+	}
+	return err
 }
 
 // describeStatementMessage reads both balances, which precede the entries. It ends a query without an end at the latest checkpoint.

@@ -1,10 +1,12 @@
 package clientcommands
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/cli/usage"
@@ -64,19 +66,23 @@ func printStatementMessage(command *cobra.Command, apiClient *client.Client, que
 	return apiClient.WriteStatementMessage(command.Context(), command.OutOrStdout(), query)
 }
 
+// printStatementCSV reads each page while it writes the previous one.
 func printStatementCSV(command *cobra.Command, apiClient *client.Client, query client.StatementQuery) error {
+	var writer errgroup.Group
 	isFirstPage := true
 	for page, err := range apiClient.IterateStatement(command.Context(), query) {
-		if err == nil {
-			err = page.WriteCSV(command.OutOrStdout(), isFirstPage, page.NextCursor == "")
-		}
-		if err != nil {
+		if err := cmp.Or(writer.Wait(), err); err != nil {
 			return err
 		}
-		isFirstPage = false
-		warnOfStaleNode(command, &page)
+		writer.Go(func() error {
+			err := page.WriteCSV(command.OutOrStdout(), isFirstPage, page.NextCursor == "")
+			if isFirstPage = false; err == nil {
+				warnOfStaleNode(command, &page)
+			}
+			return err
+		})
 	}
-	return nil
+	return writer.Wait()
 }
 
 func readWholeStatement(command *cobra.Command, apiClient *client.Client, query client.StatementQuery) (statement client.Statement, _ error) {

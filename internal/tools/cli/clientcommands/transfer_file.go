@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
@@ -159,8 +160,7 @@ func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client,
 	if errors.As(sendErr, new(paymentfile.ReplanError)) {
 		return fmt.Errorf("%s: %w", flags.path, sendErr)
 	}
-	// The report comes first, since a closed pipe on standard output ends the process.
-	return errors.Join(flags.writeReport(plan.WriteReport), e.printFileResults(command, plan.Results), checkFileOutcome(plan.Results, submission.skipWait, sendErr),
+	return errors.Join(e.reportFileResults(command, flags, plan), checkFileOutcome(plan.Results, submission.skipWait, sendErr),
 		plan.CheckDuplicates(), flags.checkFileIsUnchanged(data))
 }
 
@@ -245,10 +245,25 @@ func waitUntilCurrent(ctx context.Context, apiClient *client.Client) bool {
 
 func (e *environment) printFileResults(command *cobra.Command, results []paymentfile.Result) error {
 	defer printFileSummary(command, results)
+	return e.writeFileResults(command.OutOrStdout(), results)
+}
+
+// reportFileResults writes the report first, since a closed pipe on standard output ends the process. It formats that output meanwhile.
+func (e *environment) reportFileResults(command *cobra.Command, flags *fileFlags, plan *paymentfile.Plan) error {
+	defer printFileSummary(command, plan.Results)
+	var output bytes.Buffer
+	var formatter errgroup.Group
+	formatter.Go(func() error { return e.writeFileResults(&output, plan.Results) })
+	reportErr, formatErr := flags.writeReport(plan.WriteReport), formatter.Wait()
+	_, err := output.WriteTo(command.OutOrStdout())
+	return errors.Join(reportErr, formatErr, err)
+}
+
+func (e *environment) writeFileResults(output io.Writer, results []paymentfile.Result) error {
 	if e.isJSON {
-		return printJSON(command.OutOrStdout(), map[string]any{"results": results})
+		return printJSON(output, map[string]any{"results": results})
 	}
-	rows := [][]string{{"ROW", "ID", "STATUS", "TO", "AMOUNT", "DETAIL"}}
+	rows := append(make([][]string, 0, len(results)+1), []string{"ROW", "ID", "STATUS", "TO", "AMOUNT", "DETAIL"})
 	for _, result := range results {
 		detail := strings.TrimSpace(result.Reason + " " + result.ReasonDetail)
 		if result.IsRepeat {
@@ -257,7 +272,7 @@ func (e *environment) printFileResults(command *cobra.Command, results []payment
 		rows = append(rows, []string{strconv.Itoa(result.Number), result.ID, string(result.Status),
 			formatAccount(result.Creditor, result.CreditAccount), result.Amount + " " + result.Currency, detail})
 	}
-	return printTable(command.OutOrStdout(), rows)
+	return printTable(output, rows)
 }
 
 func printFileSummary(command *cobra.Command, results []paymentfile.Result) {
