@@ -63,6 +63,8 @@ type Options struct {
 	OmitsEarlierContent bool
 	// RunStep, unless nil, runs each part of the planning of a message, so that other work can run in between.
 	RunStep func(step func() error) error
+	// mayUseSeveralCores is set if the caller has no RunStep, which would budget one core.
+	mayUseSeveralCores bool
 }
 
 func (o *Options) runStep(step func() error) error {
@@ -83,10 +85,10 @@ func (o *Options) runSteps(count int, process func(first, end int)) (err error) 
 	return err
 }
 
-// runInParallel calls process with each index below count. It uses one core if RunStep budgets the work.
+// runInParallel calls process with each index below count.
 func (o *Options) runInParallel(count int, process func(index int)) {
 	concurrency := min(runtime.GOMAXPROCS(0), maxParserConcurrency)
-	if o.RunStep != nil {
+	if !o.mayUseSeveralCores {
 		concurrency = 1
 	}
 	_ = runConcurrently(context.Background(), concurrency, count, func(_ context.Context, index int) error { // Nothing fails.

@@ -21,6 +21,7 @@ func readPayments(ctx context.Context, reader attemptReader, data []byte, option
 	// A failed search says nothing about the file, and ends the other searches.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	options.mayUseSeveralCores = options.RunStep == nil
 	guarded := options
 	guarded.RunStep = guardSteps(ctx, cancel, options)
 	file, invalid := parseFile(data, reader.network, guarded, &originalLookups{
