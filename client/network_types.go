@@ -6,6 +6,7 @@ import "time"
 type Network struct {
 	Name              string     `json:"name"`
 	GenesisHash       string     `json:"genesis_hash"`
+	FirstGenesisHash  string     `json:"first_genesis_hash,omitzero" doc:"That of the oldest preceding ledger, if this one is a successor. The IDs of payment files derive from it."`
 	Member            string     `json:"member" doc:"The member that runs this node."`
 	Members           []Member   `json:"members" nullable:"false"`
 	Currencies        []Currency `json:"currencies" nullable:"false"`

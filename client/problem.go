@@ -19,6 +19,7 @@ const (
 	CodeMethodNotAllowed   = "method_not_allowed"
 	CodeRequestTimeout     = "request_timeout"
 	CodeIDConflict         = "id_conflict"
+	CodeIDOfPredecessor    = "id_of_predecessor"
 	CodeUnknownPrecedingID = "unknown_preceding_id"
 	CodeNotFinal           = "not_final"
 	CodeVersionNotActive   = "version_not_active"

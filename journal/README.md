@@ -91,6 +91,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 
 ## Governance
 
+- [A successor for a ledger without a quorum](successor-ledger.md)
 - [Running only two protocol versions](two-live-versions.md)
 - [Review of the tests that changed with version 4](version-4-test-review.md)
 - [Governance: tallies by hash, and bounded validation](governance-state.md)

@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"regexp"
 	"strconv"
@@ -59,11 +60,11 @@ type referenceIDs struct {
 // deriveRowID returns the ID of the first attempt of the payment with ordinal if rejectionCount is 0. Only earlier releases
 // used other counts. The ID does not depend on the content, so it reveals none, and a changed payment meets its earlier attempt.
 func (r referenceIDs) deriveRowID(ordinal, rejectionCount int) string {
-	return hashID(rejectionCount, rowIDDomain, r.network.GenesisHash, r.network.Member, r.reference, strconv.Itoa(ordinal))
+	return hashID(rejectionCount, rowIDDomain, getIDScope(r.network), r.network.Member, r.reference, strconv.Itoa(ordinal))
 }
 
 func (r referenceIDs) deriveManifestID(number int) string {
-	return hashID(number, manifestIDDomain, r.network.GenesisHash, r.network.Member, r.reference)
+	return hashID(number, manifestIDDomain, getIDScope(r.network), r.network.Member, r.reference)
 }
 
 func (f *File) hasReference() bool { return normalizeReference(f.options.Reference) != "" }
@@ -79,3 +80,8 @@ func (f *File) listStatedIDs() []string {
 
 var errMissingReference = iso20022.NewError("CH21", "there is no id or UETR, so the file needs a --reference, such as payroll-2030-01, that is the same in every run of it and differs from every other file's. "+
 	"If release 0.1.0 sent any of the file, finish it with that release")
+
+// getIDScope returns the hash from which IDs derive. A successor keeps it, so that it recognizes the files of its predecessors.
+func getIDScope(network *client.Network) string {
+	return cmp.Or(network.FirstGenesisHash, network.GenesisHash)
+}

@@ -119,7 +119,7 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 
 // deriveLinkedID does not depend on the amount, so a changed return meets its earlier attempt.
 func (f *File) deriveLinkedID(original *client.Operation, returnID string) string {
-	return hashID(0, linkedIDDomain, f.network.GenesisHash, f.network.Member, f.Message.GetType(), original.Debtor, original.ID, returnID)
+	return hashID(0, linkedIDDomain, getIDScope(f.network), f.network.Member, f.Message.GetType(), original.Debtor, original.ID, returnID)
 }
 
 // findReason returns the first reason code of the transaction, or else of its original message. The memo has them all.

@@ -22,6 +22,9 @@ func (g *Genesis) WriteFields(w *canonicaljson.Writer) {
 	w.StartField("timing").WriteObject(g.Timing)
 	w.StartField("balances_hash").WriteHex(g.BalancesHash)
 	w.StartField("configuration").WriteObject(&g.Configuration)
+	if w.Version >= Version4 {
+		canonicaljson.WriteOptionalList(w, "predecessors", g.Predecessors, canonicaljson.WriteItem)
+	}
 }
 
 // WriteFields implements canonicaljson.Object.

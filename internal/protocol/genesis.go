@@ -22,6 +22,8 @@ type Genesis struct {
 	// BalancesHash is the SHA-256 of the opening balances file.
 	BalancesHash  Hash          `json:"balances_hash"`
 	Configuration Configuration `json:"configuration"`
+	// Predecessors is oldest first. The opening balances are the closing balances of the last.
+	Predecessors []ClosedLedger `json:"predecessors,omitempty"`
 }
 
 // Timing holds the durations and the archive's layout, which never change, because nodes discard data according to them.

@@ -19,6 +19,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/predecessorids"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
@@ -35,7 +36,9 @@ type Config struct {
 	Archive     *archive.Service
 	Submissions *outboxservice.Service
 	Keyring     *memo.Keyring
-	Node        NodeView
+	// PredecessorIDs is nil unless the ledger is a successor.
+	PredecessorIDs *predecessorids.Index
+	Node           NodeView
 	// Scheduler shares the CPU between bulk requests and the rest of the node. Nil selects one for the API alone.
 	Scheduler *cpuscheduler.Scheduler
 	// GetReachability, unless nil, reports whether a node of member responded to the latest probe, and whether there was one.

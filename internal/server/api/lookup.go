@@ -37,6 +37,11 @@ func (s *server) findOperationKey(debtor, id string) (key protocol.OperationKey,
 // findState reads the node's state and head before it searches, so that a 404 is true of the
 // checkpoint that it names.
 func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
+	if key.Member == s.Self {
+		if err := s.checkPredecessorID(key); err != nil {
+			return outbox.State{}, err
+		}
+	}
 	isCurrent, syncErr := s.checkSynced()
 	head := s.Store.GetHead()
 	// A final entry is read from its block, which must not happen under the outbox's mutex.

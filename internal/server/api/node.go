@@ -122,6 +122,9 @@ func (s *server) describeNetwork() (client.Network, error) {
 		DuplicateWindowMs: s.Network.Timing.DuplicateWindowMs,
 		Reference:         s.describeCheckpoint(head, isCurrent),
 	}
+	if predecessors := s.Network.Predecessors; len(predecessors) > 0 {
+		network.FirstGenesisHash = predecessors[0].GenesisHash.String()
+	}
 	for index, member := range head.Configuration.Members {
 		network.Members = append(network.Members, describeMember(index, member))
 	}

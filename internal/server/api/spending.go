@@ -17,6 +17,7 @@ import (
 func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, readiness readiness) outbox.SubmitOptions {
 	s.attributeOperations(request, operations, readiness.mayPredateVersion4)
 	submitOptions := s.beginSignedSubmission(request, operations, options, readiness.refusal)
+	submitOptions.RowErrors = s.addPredecessorErrors(submitOptions.RowErrors, operations)
 	submitOptions.MayPredateVersion4 = readiness.mayPredateVersion4
 	return submitOptions
 }

@@ -38,6 +38,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/diskmonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/predecessorids"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/votelog"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
@@ -285,6 +286,12 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 	if err := n.openTokens(); err != nil {
 		return nil, err
 	}
+	idDirectory := filepath.Join(filepath.Dir(n.BalancesFile), predecessorids.DirectoryName)
+	predecessorIDs, err := predecessorids.Open(idDirectory, n.network.Predecessors, n.network.GetPeerEpoch().GetMemberName(n.member))
+	if err != nil {
+		return nil, err
+	}
+	n.closers = append(n.closers, predecessorIDs)
 	listener, err := net.Listen("tcp", n.APIListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for the API: %w", err)
@@ -292,8 +299,8 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Archive: n.archive, Submissions: n.submissions, Keyring: keyring, Scheduler: n.scheduler,
-		GetReachability: n.memberProbes.GetReachability,
-		Node:            n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger, AccessLogger: n.AccessLogger,
+		GetReachability: n.memberProbes.GetReachability, PredecessorIDs: predecessorIDs,
+		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger, AccessLogger: n.AccessLogger,
 		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError, SyncLog: n.SyncLog,
 	})
 	n.apiHandler.Store(handler)

@@ -5,12 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/predecessorids"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/accounttable"
 )
 
@@ -40,6 +45,7 @@ type auditor struct {
 	network    *protocol.Network
 	replayer   *replayer
 	duplicates *duplicateChecker
+	usedIDs    *predecessorids.Writer // Nil unless the audit closes the ledger.
 	supply     supplyChecker
 	report     Report
 }
@@ -47,8 +53,34 @@ type auditor struct {
 // Verify replays export from genesis and its canonical balances file. It calls addProgress with each
 // count of the export's bytes that it has read.
 func Verify(ctx context.Context, genesis *protocol.Genesis, balances io.Reader, export *io.SectionReader, addProgress func(sizeBytes int)) (*Report, error) {
-	a := &auditor{network: protocol.NewNetwork(genesis), supply: supplyChecker{sums{}, sums{}, sums{}, sums{}, sums{}}}
-	a.report = Report{Ledger: genesis.Name, GenesisHash: a.network.GenesisHash}
+	return newAuditor(genesis).verifyExport(ctx, balances, export, addProgress, func() error { return nil })
+}
+
+// CloseLedger is Verify and Report.CheckEpochs. If both pass, it creates the absent directory with the files from which a successor is founded.
+func CloseLedger(ctx context.Context, genesis *protocol.Genesis, balances io.Reader, export *io.SectionReader, addProgress func(sizeBytes int),
+	trusted *protocol.ProvenEpochs, directory string,
+) (*Report, error) {
+	if err := config.CheckAbsent(directory); err != nil {
+		return nil, err
+	}
+	a := newAuditor(genesis)
+	a.usedIDs = predecessorids.NewWriter()
+	defer a.usedIDs.Close()
+	return a.verifyExport(ctx, balances, export, addProgress, func() error {
+		if err := a.report.CheckEpochs(trusted); err != nil {
+			return err
+		}
+		return durablefile.BuildDirectory(vfs.Default, filepath.Clean(directory), closingWriter{a.replayer, a.usedIDs}.writeFiles)
+	})
+}
+
+func newAuditor(genesis *protocol.Genesis) *auditor {
+	network := protocol.NewNetwork(genesis)
+	return &auditor{network: network, supply: supplyChecker{sums{}, sums{}, sums{}, sums{}, sums{}}, report: Report{Ledger: genesis.Name, GenesisHash: network.GenesisHash}}
+}
+
+// verifyExport calls useState after the last check, while the replayed accounts are still in memory.
+func (a *auditor) verifyExport(ctx context.Context, balances io.Reader, export *io.SectionReader, addProgress func(sizeBytes int), useState func() error) (*Report, error) {
 	reader, err := newFrameReader(export, a.network.GenesisHash)
 	if err != nil {
 		return nil, err
@@ -83,6 +115,9 @@ func Verify(ctx context.Context, genesis *protocol.Genesis, balances io.Reader, 
 		return nil, err
 	}
 	a.report.AccountCount = accounts.GetCount()
+	if err := useState(); err != nil {
+		return nil, err
+	}
 	return &a.report, nil
 }
 
@@ -116,7 +151,11 @@ func (a *auditor) readFrames(ctx context.Context, reader *frameReader, frames ch
 			return err
 		}
 		for _, entry := range current.entries {
-			a.supply.addEntry(entry)
+			if a.supply.addEntry(entry); a.usedIDs != nil {
+				if err := a.usedIDs.AddID(entry.Operation.GetKey(), entry.Position); err != nil {
+					return err
+				}
+			}
 		}
 		select {
 		case frames <- current:

@@ -23,6 +23,8 @@ type Terms struct {
 	Currencies []protocol.Currency
 	// BalancesFile is CSV for ReadBalances. If it is empty, genesis opens no account.
 	BalancesFile string
+	// Closing is nil unless the ledger is a successor.
+	Closing *Closing
 }
 
 // Assemble returns the valid genesis and its opening balances. Members are in order of name.
@@ -34,6 +36,10 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 	for _, descriptor := range descriptors {
 		configuration.Members = append(configuration.Members, new(descriptor.Member))
 	}
+	var predecessors []protocol.ClosedLedger
+	if terms.Closing != nil {
+		configuration.Members, predecessors = terms.Closing.addAbsentMembers(configuration.Members), terms.Closing.Predecessors
+	}
 	slices.SortFunc(configuration.Members, func(a, b *protocol.Member) int { return cmp.Compare(a.Name, b.Name) })
 	for _, currency := range slices.SortedFunc(slices.Values(terms.Currencies), compareCurrencies) {
 		currency.Issuers = slices.SortedFunc(slices.Values(currency.Issuers), func(a, b protocol.Issuer) int { return cmp.Compare(a.Member, b.Member) })
@@ -41,7 +47,7 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 	}
 	genesis := &protocol.Genesis{
 		FormatVersion: protocol.GenesisFormatVersion, Name: terms.Name, StartTime: terms.StartTime.UTC(),
-		Timing: terms.Timing, Configuration: configuration,
+		Timing: terms.Timing, Configuration: configuration, Predecessors: predecessors,
 	}
 	if err := errors.Join(genesis.Validate(), governance.CheckGenesis(genesis)); err != nil {
 		return nil, nil, explainRefusal(err)

@@ -32,10 +32,11 @@ func newAuditCommand() *cobra.Command {
 	}
 	trust := addTrustFlags(command)
 	balancesPath := command.Flags().String("balances", "", "the opening balances `FILE` that was written with the genesis file (default: "+balancesFileName+" beside it)")
+	closingDirectory := command.Flags().String("closing-dir", "", "create `DIR` with the closing balances, open reservations and used IDs, from which a successor is founded")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		command.SilenceUsage = true
-		report, err := verifyExport(command, *trust, cmp.Or(*balancesPath, filepath.Join(filepath.Dir(trust.genesisPath), balancesFileName)), arguments[0])
+		report, err := verifyExport(command, *trust, cmp.Or(*balancesPath, filepath.Join(filepath.Dir(trust.genesisPath), balancesFileName)), arguments[0], *closingDirectory)
 		if err != nil {
 			return fmt.Errorf("audit of %s failed: %w", arguments[0], err)
 		}
@@ -48,7 +49,7 @@ func newAuditCommand() *cobra.Command {
 	return command
 }
 
-func verifyExport(command *cobra.Command, trust trustFlags, balancesPath, exportPath string) (*audit.Report, error) {
+func verifyExport(command *cobra.Command, trust trustFlags, balancesPath, exportPath, closingDirectory string) (*audit.Report, error) {
 	genesisJSON, err := os.ReadFile(trust.genesisPath)
 	if err != nil {
 		return nil, fmt.Errorf("--genesis: %w", err)
@@ -77,7 +78,11 @@ func verifyExport(command *cobra.Command, trust trustFlags, balancesPath, export
 	}
 	bar := newProgressBar(command, "Replaying", info.Size())
 	defer bar.clearLine()
-	report, err := audit.Verify(command.Context(), genesis, balances, io.NewSectionReader(export, 0, info.Size()), bar.addCount)
+	content := io.NewSectionReader(export, 0, info.Size())
+	if closingDirectory != "" {
+		return audit.CloseLedger(command.Context(), genesis, balances, content, bar.addCount, trusted, closingDirectory)
+	}
+	report, err := audit.Verify(command.Context(), genesis, balances, content, bar.addCount)
 	if err != nil {
 		return nil, err
 	}

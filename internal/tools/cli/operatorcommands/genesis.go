@@ -1,6 +1,7 @@
 package operatorcommands
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -17,8 +18,8 @@ import (
 )
 
 type genesisFlags struct {
-	name, startTime, balancesFile, directory     string
-	currencies, issuers, parameters, controlSums []string
+	name, startTime, balancesFile, closingDirectory, directory string
+	currencies, issuers, parameters, controlSums               []string
 }
 
 func newGenesisCommand() *cobra.Command {
@@ -39,6 +40,7 @@ func newGenesisCommand() *cobra.Command {
 	flags.StringVar(&f.balancesFile, "balances", "", "CSV `FILE` with the columns member,account,currency,balance (default: no accounts)")
 	flags.StringArrayVar(&f.controlSums, "control-sum", nil, "`CODE:SUM` writes nothing unless the balances in CODE add up to SUM (repeatable)")
 	flags.StringVar(&f.directory, "directory", ".", "write the two files to `DIR`")
+	flags.StringVar(&f.closingDirectory, "closing-dir", "", "found the successor of the ledger that audit --closing-dir has written to `DIR`, with its balances")
 	usage.RequireFlags(command, "name", "start-time", "currency")
 	command.AddCommand(newGenesisShowCommand())
 	return command
@@ -97,6 +99,15 @@ func (f *genesisFlags) parseTerms() (terms ceremony.Terms, err error) {
 	if terms.StartTime, err = time.Parse(time.RFC3339, f.startTime); err != nil {
 		return terms, fmt.Errorf("--start-time %q is not an RFC 3339 time such as 2030-01-31T12:00:00Z", f.startTime)
 	}
+	if f.closingDirectory != "" {
+		if f.balancesFile != "" {
+			return terms, errors.New("--balances cannot be combined with --closing-dir, which has the balances")
+		}
+		if terms.Closing, err = ceremony.ReadClosing(f.closingDirectory); err != nil {
+			return terms, fmt.Errorf("--closing-dir: %w", err)
+		}
+		terms.BalancesFile = filepath.Join(f.closingDirectory, ceremony.ClosingBalancesFileName)
+	}
 	for _, text := range f.currencies {
 		currency, err := ceremony.ParseCurrency(text)
 		if err != nil {
@@ -122,6 +133,9 @@ func printGenesis(output io.Writer, genesis *protocol.Genesis) error {
 		fmt.Fprintf(table, "%s\t%s\t%q\t%t\t%t\t%s\n", member.Name, member.Region, member.Address, member.IsProducer, member.IsSigner, member.Keys.Administration)
 	}
 	fmt.Fprintln(table)
+	for _, predecessor := range genesis.Predecessors {
+		fmt.Fprintf(table, "Succeeds the ledger %s, closed at %d entries with the log root %s.\n", predecessor.GenesisHash, predecessor.LedgerSize, predecessor.LogRoot)
+	}
 	for _, warning := range ceremony.ListWarnings(&genesis.Configuration) {
 		fmt.Fprintf(table, "Warning: %s.\n", warning)
 	}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
+)
+
+const successorPayroll = `printf 'debit_account,creditor,credit_account,amount,currency\nusd,member-003,usd,7,USD\n' > payroll.csv
+lindqvist transfer --file payroll.csv --reference payroll-1`
+
+// Two of five signers are lost. Three remaining members and a new one found the successor.
+func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	m, successorManual := readManual(t, "governance.md"), readManual(t, "successor.md")
+	old, spareAddress := newOperators(t, m)
+	foundLedger(t, old, func(file io.Writer) error {
+		_, err := io.WriteString(file, "member,account,currency,balance\nmember-000,usd,USD,100\nmember-001,usd,USD,0\nmember-002,usd,USD,0\nmember-003,usd,USD,0\n")
+		return err
+	})
+	for _, o := range old {
+		o.waitUntilReady()
+	}
+	newTransfer := func(creditor, amount string) client.TransferRequest {
+		return client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: creditor, CreditAccount: "usd", Amount: amount, Currency: "USD"}
+	}
+	paid, reserved, pending := newTransfer("member-001", "10"), newTransfer("member-002", "20"), newTransfer("member-001", "1")
+	old[2].runScript(0, "lindqvist account policy usd --incoming require_acceptance")
+	old[0].runScript(0, successorPayroll)
+	_, err := old[0].client.SubmitTransfer(t.Context(), reserved, client.Options{})
+	require.NoError(t, err)
+	devnettest.WaitUntil(t, "the transfer is reserved", func() bool {
+		transfer, err := old[0].client.SubmitTransfer(t.Context(), reserved, client.Options{})
+		return err == nil && transfer.Status == client.StatusReserved
+	})
+	_, err = old[0].client.SubmitTransfer(t.Context(), paid, client.Options{Wait: true})
+	require.NoError(t, err)
+	old[3].process.Stop(t, os.Interrupt)
+	old[4].process.Stop(t, os.Interrupt)
+	_, err = old[0].client.SubmitTransfer(t.Context(), pending, client.Options{})
+	require.NoError(t, err)
+	old[0].waitForStatus("state stalled", func(status client.StatusReport) bool { return status.State == client.NodeStalled })
+	old[0].runScript(0, successorManual.findBlock("audit export"))
+
+	var founders []*operator
+	for index, previous := range old[:4] {
+		if index < 3 {
+			previous.process.Stop(t, os.Interrupt)
+		}
+		o := &operator{manual: m, Node: previous.Node, directory: t.TempDir(), address: previous.address, keyPath: filepath.Join(t.TempDir(), "administration.key")}
+		if index == 3 {
+			o.Member, o.address = "newcomer", spareAddress
+		}
+		o.runBlock("keygen --member")
+		founders = append(founders, o)
+	}
+	old[0].sendFiles(founders, "ledger.export")
+	for _, o := range founders {
+		o.sendFiles(founders, o.Member+".descriptor.json")
+	}
+	startTime := "START_TIME=" + time.Now().Format(time.RFC3339)
+	for _, o := range founders {
+		o.runScript(0, successorManual.findBlock("audit --genesis"), "OLD_DIRECTORY="+old[0].directory)
+		o.runScript(0, successorManual.findBlock("genesis --name"), startTime)
+		require.Equal(t, founders[0].runBlock("genesis show"), o.runBlock("genesis show"))
+		o.runBlock("init --api-listen-address")
+	}
+	debtor := founders[0]
+	devnettest.RequireText(t, string(readFile(t, debtor.directory, "closing", "open-reservations.csv")), reserved.ID+",member-000,usd,member-002,usd,20.00,USD")
+	devnettest.RequireText(t, string(readFile(t, debtor.directory, "closing", "account-policies.csv")), "member-002,usd,require_acceptance,600")
+	devnettest.RequireText(t, debtor.runScript(1, "mv predecessor-ids moved; trap 'mv moved predecessor-ids' EXIT; lindqvist node --config node.toml"), "IDs of the preceding ledger")
+	for _, o := range founders {
+		o.startNode()
+	}
+	debtor.waitUntilReady()
+
+	requirePredecessorProblem := func(err error) {
+		t.Helper()
+		var problem *client.Problem
+		require.ErrorAs(t, err, &problem)
+		require.Equal(t, []any{http.StatusGone, client.CodeIDOfPredecessor, false}, []any{problem.Status, problem.Code, problem.IsRetryable})
+	}
+	for _, transfer := range []client.TransferRequest{paid, reserved} {
+		_, err = debtor.client.SubmitTransfer(t.Context(), transfer, client.Options{Wait: true})
+		requirePredecessorProblem(err)
+	}
+	for _, script := range []string{successorPayroll, "lindqvist transfer cancel " + paid.ID, "lindqvist transfer show " + paid.ID} {
+		devnettest.RequireText(t, debtor.runScript(0, "! ("+script+")"), "of the preceding ledger")
+	}
+	results, err := debtor.client.SubmitTransfers(t.Context(), []client.TransferRequest{paid, pending}, client.Options{Wait: true})
+	require.NoError(t, err)
+	requirePredecessorProblem(results[0].Error)
+	require.Equal(t, client.StatusFinal, results[1].Status)
+
+	debtor.runScript(0, "lindqvist audit export --output successor.export; lindqvist audit --genesis genesis.json --closing-dir second successor.export")
+	devnettest.RequireText(t, string(readFile(t, debtor.directory, "second", "closing-balances.csv")),
+		"member-000,usd,USD,82.00", "member-001,usd,USD,11.00", "member-002,usd,USD,0.00", "member-003,usd,USD,7.00")
+	successorManual.requireAllBlocksRun()
+}
