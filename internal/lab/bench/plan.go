@@ -51,6 +51,8 @@ type Options struct {
 	Slots labnet.SlotParameters
 	// MergeDepth replaces that of genesis, which is also the longest time between two snapshots.
 	MergeDepth time.Duration
+	// SegmentEntryCount and KeeperCount replace the archive's defaults in genesis, unless they are zero.
+	SegmentEntryCount, KeeperCount int64
 	// LoadStart is the absolute start of the load on Cluster.Hosts.
 	LoadStart time.Time
 	// Cluster has the seed, the hosts, the directories and the nodes' settings, and may override the
@@ -179,6 +181,7 @@ func (p *Plan) resolveCluster() (err error) {
 	if mergeDepthMs := p.options.MergeDepth.Milliseconds(); mergeDepthMs != 0 {
 		spec.Timing.MergeDepthMs, spec.Timing.EpochGraceMs = mergeDepthMs, min(mergeDepthMs, spec.Timing.EpochGraceMs)
 	}
+	spec.Timing.ArchiveSegmentEntries, spec.Timing.ArchiveKeeperCount = p.options.SegmentEntryCount, p.options.KeeperCount
 	p.resolveCapacity()
 	if err := p.options.Slots.Apply(spec.Timing, spec.Parameters); err != nil {
 		return err

@@ -76,6 +76,8 @@ func AddScenarioFlags(command *cobra.Command) func() (*bench.Plan, error) {
 	flags.IntVar(&options.Slots.K, "k", 0, "GHOSTDAG's k in genesis (default 32, or the honest anticone size if that is higher)")
 	flags.DurationVar(&options.MergeDepth, "merge-depth", 0, "merge depth in genesis, and so the time between snapshots (default 20m)")
 	flags.Uint64Var(&spec.MaxReplayEntryCount, "max-replay-entries", 0, "set history.max_replay_entries")
+	flags.Int64Var(&options.SegmentEntryCount, "segment-entries", 0, "archive_segment_entries in genesis (default 1,048,576)")
+	flags.Int64Var(&options.KeeperCount, "keepers", 0, "archive_keeper_count in genesis (default 20)")
 	flags.StringVar(&spec.Archive, "archive", "", "set history.archive: all or share")
 	flags.DurationVar(&spec.Retention, "retention", 0, "set history.retention")
 	spec.UsesDatagrams = flags.Bool("datagrams", config.DefaultUsesDatagrams, "set peer.datagrams; a link that a node emulates itself stays on TCP")
