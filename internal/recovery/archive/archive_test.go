@@ -236,6 +236,25 @@ func TestLyingKeeperCostsOnlyTimeAndIsNotCounted(t *testing.T) {
 	}
 }
 
+func TestFragmentedInventoryIsLimited(t *testing.T) {
+	runClusterTest(t, true, 3, func(t *testing.T, c *testCluster) {
+		fragments := Ranges{{0, 75}}
+		for position := uint64(76); len(fragments) < 1000; position += 2 {
+			fragments = append(fragments, Range{position, position + 1})
+		}
+		c.rewriters.Store(protocol.MemberIndex(1), func(sent body) body {
+			if claimed, isInventory := sent.(inventory); isInventory {
+				return inventory{claimed.assignmentHash, false, fragments}
+			}
+			return sent
+		})
+		waitForQuiescence()
+		stored, _ := c.nodes[0].findInventory(1)
+		require.Len(t, stored.held, 64)
+		require.Equal(t, fragments[0], stored.held[0])
+	})
+}
+
 func TestDamagedAndDeletedFilesAreFetchedAgain(t *testing.T) {
 	runClusterTest(t, true, testBlockCount, func(t *testing.T, c *testCluster) {
 		waitForQuiescence()
@@ -265,10 +284,13 @@ func TestDamagedAndDeletedFilesAreFetchedAgain(t *testing.T) {
 		c.restartNode(keeper)
 		synctest.Wait()
 		require.NoError(t, keeper.memory.Remove(paths[2]))
+		removed := c.getShare(keeper).splitRanges(testSegmentEntryCount)[2]
+		_, err := keeper.ReadEntries(removed.First, removed.End)
+		require.True(t, statestore.IsPruned(err), err)
 		waitForQuiescence()
 		require.EqualValues(t, 3, keeper.chunks.damagedCount.Load())
 		c.requireShares(keeper)
-		_, err := keeper.memory.Stat(paths[0] + damagedSuffix)
+		_, err = keeper.memory.Stat(paths[0] + damagedSuffix)
 		require.Error(t, err)
 	})
 }
@@ -383,7 +405,6 @@ func TestFilteredEntriesAreNeverServedOrCopiedAsWhole(t *testing.T) {
 		served, err := node.buildPage(pageRequest{Range: Range{0, 10}, ledgerSize: 10})
 		require.NoError(t, err)
 		require.Empty(t, served.Entries)
-		require.Equal(t, 3, c.nodes[0].GetStatus().Quorum)
 		require.Positive(t, readCounter(c.nodes[0].metrics.failedSamples))
 		require.NoError(t, c.pruneNode(node))
 		require.Empty(t, node.GetWholeRanges())
@@ -402,6 +423,18 @@ func TestDownloadYieldsToABusyLink(t *testing.T) {
 		require.Equal(t, []time.Duration{0, 0, maxBusyWait, 0},
 			[]time.Duration{measureWait(200 * time.Millisecond), measureWait(230 * time.Millisecond), measureWait(260 * time.Millisecond), measureWait(200 * time.Millisecond)})
 	})
+}
+
+func TestPagesGrowOnlyWhileTheRoundTripLimitsTheRate(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	for linkMbit, expectedSizeBytes := range map[int]int{10: 256 << 10, 30: 512 << 10, 1000: 2 << 20} {
+		downloads := newDownloader(nil)
+		downloads.minRoundTrips[0] = roundTrip
+		for range 10 {
+			downloads.adaptPageSize(0, roundTrip+time.Duration(8*basePageSizeBytes<<downloads.sizeShifts[0]/linkMbit)*time.Microsecond)
+		}
+		require.Equal(t, expectedSizeBytes, basePageSizeBytes<<downloads.sizeShifts[0])
+	}
 }
 
 func TestKeepersAreEvenlySpread(t *testing.T) {

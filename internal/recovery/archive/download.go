@@ -43,6 +43,8 @@ type downloader struct {
 	failedAt map[protocol.MemberIndex]time.Time
 	// minRoundTrips is cleared with each tail, because routes change.
 	minRoundTrips map[protocol.MemberIndex]time.Duration
+	// sizeShifts has the page size of each source.
+	sizeShifts map[protocol.MemberIndex]uint64
 	// awaitedSince has for each segment since when the node has waited for its parent without progress.
 	awaitedSince map[uint64]time.Time
 	// backoffEnds has the time until which a range or node that no source supplied is skipped, by its first position.
@@ -52,7 +54,7 @@ type downloader struct {
 
 func newDownloader(s *Service) *downloader {
 	return &downloader{
-		Service: s, failedAt: map[protocol.MemberIndex]time.Time{}, minRoundTrips: map[protocol.MemberIndex]time.Duration{},
+		Service: s, failedAt: map[protocol.MemberIndex]time.Time{}, minRoundTrips: map[protocol.MemberIndex]time.Duration{}, sizeShifts: map[protocol.MemberIndex]uint64{},
 		awaitedSince: map[uint64]time.Time{}, backoffEnds: map[uint64]time.Time{}, treeBackoffEnds: map[ledger.MerkleNode]time.Time{},
 	}
 }
@@ -186,10 +188,11 @@ func (d *downloader) findParent(segment uint64) (_ protocol.MemberIndex, isFound
 	if int(d.Self) >= len(epoch.Members) {
 		return 0, false
 	}
-	nodes := rankNodes(slices.DeleteFunc(slices.Clone(epoch.GetRegionPeers(epoch.Members[d.Self].Region)), func(node protocol.MemberIndex) bool {
+	nodes := slices.DeleteFunc(slices.Clone(epoch.GetRegionPeers(epoch.Members[d.Self].Region)), func(node protocol.MemberIndex) bool {
 		claimed, isResponsive := d.findInventory(node)
 		return node != d.Self && (!epoch.IsSubscriber(node) || !isResponsive || (!claimed.keepsAll && !slices.Contains(keepers, node)))
-	}), segment)
+	})
+	nodes = rankNodes(nodes, segment, len(nodes))
 	index := slices.Index(nodes, d.Self)
 	if index <= 0 {
 		return 0, false
@@ -248,12 +251,16 @@ func (d *downloader) downloadPages(ctx context.Context, source protocol.MemberIn
 	for startTime := time.Now(); request.First < request.End && time.Since(startTime) < maxSourceDuration; request.First = writer.End {
 		d.waitForIdleLink(ctx, source)
 		requestedAt := time.Now()
+		request.sizeShift = d.sizeShifts[source]
 		received, isValid := d.fetchPage(ctx, source, request, root)
 		if len(received.Entries) > 0 && !isValid || time.Since(requestedAt) >= d.responseTimeout/2 {
 			d.failedAt[source] = time.Now()
 		}
 		if !isValid {
 			return writer, true
+		}
+		if request.First+uint64(len(received.Entries)) < request.End { // A last page is short, so its time says nothing.
+			d.adaptPageSize(source, time.Since(requestedAt))
 		}
 		if writer == nil {
 			writer = newChunkWriter(d.Network.GenesisHash, d.State.GetLogFormat(), request.First, received.Hashes[:bits.OnesCount64(request.First)])
@@ -263,6 +270,16 @@ func (d *downloader) downloadPages(ctx context.Context, source protocol.MemberIn
 		}
 	}
 	return writer, false
+}
+
+// adaptPageSize doubles the pages of a far source while a page's transmission is short beside the round trip, and halves them once it is longer.
+func (d *downloader) adaptPageSize(source protocol.MemberIndex, responseTime time.Duration) {
+	switch roundTrip, shift := d.minRoundTrips[source], d.sizeShifts[source]; {
+	case responseTime < roundTrip*3/2:
+		d.sizeShifts[source] = min(shift+1, maxSizeShift)
+	case responseTime > 2*roundTrip:
+		d.sizeShifts[source] = max(shift, 1) - 1
+	}
 }
 
 func (d *downloader) waitForIdleLink(ctx context.Context, source protocol.MemberIndex) {

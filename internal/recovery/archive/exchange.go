@@ -106,7 +106,7 @@ func fetchResponse[T body](ctx context.Context, s *Service, peer protocol.Member
 
 // RunServer responds to requests until ctx ends.
 func (s *Service) RunServer(ctx context.Context) error {
-	limiter := rate.NewLimiter(servedBytesPerSecond, 4*maxPageSizeBytes)
+	limiter := rate.NewLimiter(servedBytesPerSecond, 2*basePageSizeBytes<<maxSizeShift)
 	for {
 		select {
 		case <-ctx.Done():
@@ -164,7 +164,7 @@ func (s *Service) buildPage(request pageRequest) (page, error) {
 				entry.Operation = new(*entry.Operation) // The store shares the original.
 				entry.Operation.DetachMemo()
 			}
-			if sizeBytes >= maxPageSizeBytes || (!request.isCore && entry.Operation.LacksEnvelope()) {
+			if sizeBytes >= basePageSizeBytes<<request.sizeShift || (!request.isCore && entry.Operation.LacksEnvelope()) {
 				end = position
 				break
 			}

@@ -30,7 +30,7 @@ func listSampleEntries() (entries []ledger.Entry) {
 func listSampleMessages() (messages []*message) {
 	for index, sample := range []body{
 		inventoryRequest{}, inventory{protocol.Hash{1}, true, Ranges{{0, 300}, {1 << 20, 1 << 21}}},
-		pageRequest{Range{14, 17}, 200, true}, page{statestore.ProvenPage{Entries: listSampleEntries(), Hashes: []protocol.Hash{{2}}}},
+		pageRequest{Range{14, 17}, 200, true, 2}, page{statestore.ProvenPage{Entries: listSampleEntries(), Hashes: []protocol.Hash{{2}}}},
 		descendantsRequest{21, 3}, descendants{{3}, {4}},
 	} {
 		messages = append(messages, &message{messageType: MessageTypes[index], id: 7, body: sample})

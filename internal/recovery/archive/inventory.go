@@ -11,12 +11,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// poller asks every peer for its inventory once per round, and checks one claimed entry.
+// poller asks every peer for its inventory once per round, and now and then checks one claimed entry.
 type poller struct {
 	*Service
 	mutex sync.Mutex
 	// failedSamples has for each peer the claimed position that it did not serve. It is asked for that again, and does not count meanwhile.
 	failedSamples map[protocol.MemberIndex]uint64
+	// sampleTimes has when each peer's next sample is due: once per merge depth, since it costs the peer several block reads.
+	sampleTimes map[protocol.MemberIndex]time.Time
 	// Keepers have had a merge depth to fetch the entries before settledSize.
 	settledSize, nextSettledSize uint64
 	settledAt                    time.Time
@@ -24,7 +26,7 @@ type poller struct {
 
 func (s *Service) newPoller() *poller {
 	return &poller{
-		Service: s, failedSamples: map[protocol.MemberIndex]uint64{},
+		Service: s, failedSamples: map[protocol.MemberIndex]uint64{}, sampleTimes: map[protocol.MemberIndex]time.Time{},
 		settledSize: s.State.GetCoverage().FirstPosition, nextSettledSize: s.getLedgerSize(), settledAt: time.Now(),
 	}
 }
@@ -49,7 +51,15 @@ func (p *poller) runRound(ctx context.Context) error {
 	peers := p.listPeers()
 	var group sync.WaitGroup
 	for _, index := range rand.Perm(len(peers)) {
-		group.Go(func() { p.pollPeer(ctx, peers[index]) })
+		peer := peers[index]
+		if p.sampleTimes[peer].IsZero() {
+			p.sampleTimes[peer] = time.Now().Add(rand.N(p.mergeDepth))
+		}
+		isSampleDue := time.Now().After(p.sampleTimes[peer])
+		if isSampleDue {
+			p.sampleTimes[peer] = time.Now().Add(p.mergeDepth)
+		}
+		group.Go(func() { p.pollPeer(ctx, peer, isSampleDue) })
 		sleepFor(ctx, min(p.tickInterval, p.mergeDepth/4/time.Duration(len(peers))))
 	}
 	if group.Wait(); ctx.Err() != nil { // The end of ctx makes peers look silent.
@@ -77,19 +87,20 @@ func (p *poller) runRound(ctx context.Context) error {
 	return p.storeConfirmation(confirmed)
 }
 
-func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex) {
+func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex, isSampleDue bool) {
 	received, isReceived := fetchResponse[inventory](ctx, p.Service, peer, typeInventoryRequest, inventoryRequest{})
 	if !isReceived {
 		p.inventories.Delete(peer)
 		return
 	}
+	received.held = limitRanges(received.held, p.getLedgerSize()/p.Network.Timing.GetSegmentEntryCount())
 	p.inventories.Store(peer, received)
 	claimed := received.held.intersectRanges(Range{0, p.getLedgerSize()})
 	p.mutex.Lock()
 	position, hasFailed := p.failedSamples[peer]
 	delete(p.failedSamples, peer)
 	p.mutex.Unlock()
-	if len(claimed) == 0 {
+	if len(claimed) == 0 || (!isSampleDue && !hasFailed) {
 		return
 	}
 	if !hasFailed || !claimed.HasPosition(position) {
@@ -108,6 +119,17 @@ func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex) {
 		defer p.mutex.Unlock()
 		p.failedSamples[peer] = position
 	}
+}
+
+// limitRanges keeps the longest ranges of an inventory, so that a false one costs no more to count than the keepers' true ones.
+// A node that holds a random half of the segments has the most ranges: one per four segments.
+func limitRanges(held Ranges, segmentCount uint64) Ranges {
+	maxCount := 64 + int(segmentCount/3)
+	if len(held) <= maxCount {
+		return held
+	}
+	slices.SortFunc(held, func(a, b Range) int { return cmp.Compare(b.End-b.First, a.End-a.First) })
+	return newRanges(held[:maxCount]...)
 }
 
 func (s *Service) findInventory(peer protocol.MemberIndex) (inventory, bool) {
@@ -135,13 +157,11 @@ type copyCount struct {
 // countCopies covers the positions before ledgerSize. A keeper counts only if it knows the same assignment, so that the keepers
 // before and after a change never delete a range on each other's word.
 func countCopies(timing protocol.Timing, assigned *assignment, inventories map[protocol.MemberIndex]inventory, ledgerSize uint64) (counts []copyCount) {
-	var anywhere Ranges
+	var claims []Range
 	for _, claimed := range inventories {
-		if len(claimed.held.subtractRanges(anywhere...)) > 0 {
-			anywhere = anywhere.addRanges(claimed.held...)
-		}
+		claims = append(claims, claimed.held...)
 	}
-	size := timing.GetSegmentEntryCount()
+	anywhere, size := newRanges(claims...), timing.GetSegmentEntryCount()
 	for _, segment := range newRanges(Range{0, ledgerSize}).splitRanges(size) {
 		// Each change applies from its position on.
 		type change struct {

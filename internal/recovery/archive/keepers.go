@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -40,19 +39,21 @@ func newAssignment(timing protocol.Timing, epoch *protocol.Epoch) *assignment {
 // ListKeepers returns the active members of epoch that must hold segment.
 func ListKeepers(genesis *protocol.Genesis, epoch *protocol.Epoch, segment uint64) []protocol.MemberIndex {
 	a := newAssignment(genesis.Timing, epoch)
-	return rankNodes(a.members, segment)[:a.keeperCount]
+	return rankNodes(a.members, segment, a.keeperCount)
 }
 
-// rankNodes orders nodes by a hash of segment and their index. Adding or removing a node leaves the order of the others.
-func rankNodes(nodes []protocol.MemberIndex, segment uint64) []protocol.MemberIndex {
-	// The low 16 bits of a key are the index.
-	keys, ranked := make([]uint64, len(nodes)), make([]protocol.MemberIndex, len(nodes))
-	for index, node := range nodes {
-		var message [2]byte
+// rankNodes returns the first count of nodes in the order of a hash of segment and their index. Adding or removing a node leaves the order of the others.
+func rankNodes(nodes []protocol.MemberIndex, segment uint64, count int) []protocol.MemberIndex {
+	keys := make([]uint64, 0, count+1) // Ascending. The low 16 bits of a key are the index.
+	var message [2]byte
+	for _, node := range nodes {
 		binary.BigEndian.PutUint16(message[:], uint16(node))
-		keys[index] = siphash.Hash(segment, 0, message[:])<<16 | uint64(node)
+		if key := siphash.Hash(segment, 0, message[:])<<16 | uint64(node); len(keys) < count || key < keys[count-1] {
+			index, _ := slices.BinarySearch(keys, key)
+			keys = slices.Insert(keys, index, key)[:min(len(keys)+1, count)]
+		}
 	}
-	slices.SortFunc(keys, cmp.Compare)
+	ranked := make([]protocol.MemberIndex, len(keys))
 	for index, key := range keys {
 		ranked[index] = protocol.MemberIndex(uint16(key))
 	}
@@ -65,7 +66,7 @@ func (a *assignment) getKeepers(segment uint64) []protocol.MemberIndex {
 	defer a.mutex.Unlock()
 	end := (int(segment) + 1) * a.keeperCount
 	for len(a.keepers) < end {
-		a.keepers = append(a.keepers, rankNodes(a.members, uint64(len(a.keepers)/a.keeperCount))[:a.keeperCount]...)
+		a.keepers = append(a.keepers, rankNodes(a.members, uint64(len(a.keepers)/a.keeperCount), a.keeperCount)...)
 	}
 	return a.keepers[end-a.keeperCount : end]
 }

@@ -21,8 +21,9 @@ const (
 var MessageTypes = []protocol.MessageType{typeInventoryRequest, typeInventory, typePageRequest, typePage, typeDescendantsRequest, typeDescendants}
 
 const (
-	// A page ends with the entry that brings it to maxPageSizeBytes.
-	maxPageSizeBytes  = 256 << 10
+	// A page ends with the entry that brings it to basePageSizeBytes << its request's sizeShift.
+	basePageSizeBytes = 256 << 10
+	maxSizeShift      = 3
 	maxPageEntryCount = 4096
 	maxPageHashCount  = 3 * 64 // Per level, one subtree before the entries and two after them.
 	// maxInventoryRangeCount covers a share of 400 members for 25 years at 100 billion entries. A node omits further ranges.
@@ -57,6 +58,7 @@ func readMessage(messageType protocol.MessageType, reader *codec.Reader) *messag
 		request := pageRequest{ledgerSize: reader.ReadBounded("ledger size", protocol.MaxPosition)}
 		request.End = reader.ReadBounded("end position", request.ledgerSize)
 		request.First, request.isCore = reader.ReadBounded("first position", request.End), reader.ReadBool("is core")
+		request.sizeShift = reader.ReadBounded("size shift", maxSizeShift)
 		result.body = request
 	case typePage:
 		result.body = page{statestore.ProvenPage{
@@ -94,11 +96,13 @@ type pageRequest struct {
 	Range
 	ledgerSize uint64
 	// isCore asks for the entries without their detachable envelopes. Otherwise all must be whole.
-	isCore bool
+	isCore    bool
+	sizeShift uint64
 }
 
 func (r pageRequest) appendTo(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.ledgerSize), r.End), r.First), r.isCore)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.ledgerSize), r.End), r.First)
+	return codec.AppendUint(codec.AppendBool(buffer, r.isCore), r.sizeShift)
 }
 
 // page is empty if the node lacks the first entry or the proof.

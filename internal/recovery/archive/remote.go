@@ -30,7 +30,7 @@ func (s *Service) FetchEntries(ctx context.Context, first, end uint64) ([]ledger
 	if err != nil {
 		return nil, err
 	}
-	received, isFound := s.fetchFromHolders(ctx, pageRequest{Range{first, end}, ledgerSize, true}, root)
+	received, isFound := s.fetchFromHolders(ctx, pageRequest{Range: Range{first, end}, ledgerSize: ledgerSize, isCore: true}, root)
 	if !isFound {
 		return nil, cmp.Or(ctx.Err(), localErr)
 	}
@@ -63,7 +63,7 @@ func (s *Service) FetchLastEntry(ctx context.Context) (statestore.EntryProof, er
 	}
 	if isMissing(err) {
 		var isFound bool
-		if received, isFound = s.fetchFromHolders(ctx, pageRequest{Range{ledgerSize - 1, ledgerSize}, ledgerSize, true}, head.Checkpoint.LogRoot); isFound {
+		if received, isFound = s.fetchFromHolders(ctx, pageRequest{Range: Range{ledgerSize - 1, ledgerSize}, ledgerSize: ledgerSize, isCore: true}, head.Checkpoint.LogRoot); isFound {
 			err = nil
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
@@ -90,7 +91,7 @@ func checkJoinCompletesAlthoughPeersPruneDuringSeveralDownloads(t *testing.T) {
 	requireEqual(t, "summary", signers[0].State.GetHead().AppendTo(nil), joiner.State.GetHead().AppendTo(nil))
 }
 
-// BenchmarkPruning reports the paced rate at which a node deletes transfers of 500 bytes, to a fifth
+// BenchmarkPruning reports the paced rate at which a node archives transfers of 500 bytes, to a fifth
 // of which its member is a party. It must exceed the ledger's rate, or the disk use grows.
 func BenchmarkPruning(b *testing.B) {
 	const blockCount, transfersPerBlock, memberCount = 800, 1000, 10
@@ -105,12 +106,15 @@ func BenchmarkPruning(b *testing.B) {
 	blocks, err := blockstore.Open(vfs.Default, filepath.Join(directory, "blocks"), slog.New(slog.DiscardHandler))
 	requireSuccess(err)
 	defer blocks.Close()
+	var keeper *archive.Service
 	state, err := statestore.Open(statestore.Config{
 		Directory: filepath.Join(directory, "state"), Network: network, Blocks: blocks,
+		KeepEntries:  func(first, end uint64, yield func() error) error { return keeper.KeepEntries(first, end, yield) },
 		OpenBalances: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(fixture.Balances)), nil },
 	})
 	requireSuccess(err)
 	defer state.Close()
+	keeper = archive.NewService(archive.Config{Store: archive.OpenStore(archive.StoreConfig{FS: vfs.Default, Directory: filepath.Join(directory, "archive"), Network: network, State: state})})
 	operations, memo := make([]protocol.Operation, transfersPerBlock), make([]byte, 430)
 	for height := range uint64(blockCount) {
 		for index := range operations {
