@@ -21,6 +21,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
@@ -221,6 +222,7 @@ func (p *process) WaitForNewCheckpoint(ctx context.Context) (err error) {
 func (p *process) GetPeers() []api.PeerStatus                           { return nil }
 func (p *process) GetSignerHealth() client.SignerHealth                 { return client.SignerHealth{} }
 func (p *process) GetTentativeChain() []*ledger.Diff                    { return *p.tentativeChain.Load() }
+func (p *process) GetBackfillStatus() backfill.Status                   { return backfill.Status{} }
 func (p *process) CheckLag() error                                      { return nil }
 func (p *process) CheckAvailability(_, _ *protocol.Configuration) error { return nil }
 func (p *process) FetchAuditPath(context.Context, ledger.Entry) error   { return ledger.ErrPruned }

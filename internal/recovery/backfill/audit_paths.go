@@ -25,7 +25,7 @@ func (s *Service) FetchAuditPath(ctx context.Context, entry ledger.Entry) error 
 	if certificate == nil {
 		return nil
 	}
-	peers := slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool { return peer == s.Self })
+	peers := s.listPeers()
 	parties := slices.DeleteFunc(slices.Clone(peers), func(peer protocol.MemberIndex) bool {
 		return peer != entry.Operation.Member && peer != entry.Operation.GetCounterparty()
 	})

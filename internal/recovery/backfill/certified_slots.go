@@ -51,7 +51,7 @@ func (s *Service) checkCertifiedBounds(ctx context.Context, source protocol.Memb
 }
 
 func (s *Service) fetchCertificates(ctx context.Context, source protocol.MemberIndex, first, end uint64) []*protocol.Certificate {
-	for response := range s.fetchResponses(ctx, []protocol.MemberIndex{source}, Request{FirstPosition: first, EndPosition: end, isForCertificates: true}, certificateTimeout) {
+	for response := range s.fetchResponses(ctx, []protocol.MemberIndex{source}, Request{FirstPosition: first, EndPosition: end, messageType: TypeCertificateRequest}, certificateTimeout) {
 		return response.Certificates
 	}
 	return nil

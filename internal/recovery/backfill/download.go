@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -18,33 +19,85 @@ const (
 	// The interval between searches for holders doubles while they bring no progress.
 	minSearchInterval = 250 * time.Millisecond
 	maxSearchInterval = time.Minute
+	// After fallbackRoundCount rounds without a staged entry, each round also fetches whole pages of the counted gaps, for up to maxFallbackDuration each.
+	// Unlike staged entries, those shorten a gap whose start no peer holds.
+	fallbackRoundCount  = 5
+	maxFallbackDuration = 2 * pageTimeout
+	// stalledRoundCount rounds without progress take 16 s.
+	stalledRoundCount = 6
 )
 
-// Run fills the gaps, latest entries first, and has disputed slots confirmed. It returns nil once neither is left or ctx ends,
-// or an error of the node's own storage. A gap arises only at an installation, after which the node opens a new Service.
+// Status is the progress of the backfill.
+type Status struct {
+	// MissingOwnCount is the number of the member's entries that remain to be fetched, as far as the state counts them.
+	MissingOwnCount uint64
+	// IsStalled is set if no peer has supplied anything that a gap lacks for stalledRoundCount rounds.
+	IsStalled bool
+}
+
+// GetStatus returns the zero Status if there is no gap. Any goroutine may call it.
+func (s *Service) GetStatus() Status {
+	if s.State.CountGaps() == 0 {
+		return Status{}
+	}
+	return Status{uint64(max(0, s.missingOwnCount.Load())), s.failedRoundCount.Load() >= stalledRoundCount}
+}
+
+// Run fills the gaps, latest entries first, and recovers disputed slots and the texts of proposals. It returns nil once none is left
+// or ctx ends, or an error of the node's own storage. A gap arises only at an installation, after which the node opens a new Service.
 func (s *Service) Run(ctx context.Context) error {
-	for interval := minSearchInterval; s.countMissingEntries() > 0 || len(s.State.GetDisputedRanges()) > 0; {
+	for interval := minSearchInterval; s.State.CountGaps() > 0 || len(s.State.GetDisputedRanges()) > 0 || len(s.State.ListMissingProposals()) > 0; {
+		// The node has executed up to this certificate itself, so no signature of a past epoch is trusted. The peers reach it during the interval.
+		certificate := s.State.GetHead().Certificate
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(interval):
 		}
+		if certificate == nil {
+			continue
+		}
 		previousCount := s.countMissingEntries()
-		if err := s.fillGaps(ctx); err != nil {
+		s.roundCount++
+		if err := s.runRound(ctx, certificate); err != nil {
 			return err
 		}
-		for _, disputed := range s.State.GetDisputedRanges() {
-			if err := s.confirmRange(ctx, disputed); err != nil {
-				return err
-			}
-		}
-		interval = min(2*interval, maxSearchInterval)
-		if count := s.countMissingEntries(); count < previousCount {
-			s.Logger.Info("backfilled the member's history", "entry_count", previousCount-count, "remaining_entry_count", count)
+		if count := s.countMissingEntries(); count < previousCount || s.lastStagingRound == s.roundCount {
+			s.Logger.Info("backfilled the member's history", "entry_count", previousCount-count, "remaining_entry_count", count, "missing_own_entry_count", s.GetStatus().MissingOwnCount)
 			interval = minSearchInterval
+			s.failedRoundCount.Store(0)
+		} else {
+			interval = min(2*interval, maxSearchInterval)
+			s.failedRoundCount.Add(1)
 		}
 	}
 	return nil
+}
+
+func (s *Service) runRound(ctx context.Context, certificate *protocol.Certificate) error {
+	hadGap := s.State.CountGaps() > 0
+	if err := s.recoverOwnEntries(ctx, certificate); err != nil {
+		return err
+	}
+	if err := s.fillGaps(ctx, certificate); err != nil {
+		return err
+	}
+	if hadGap && s.State.CountGaps() == 0 { // Whole pages may have made staged entries redundant.
+		if err := s.State.DiscardStagedEntries(0, math.MaxUint64); err != nil {
+			return err
+		}
+	}
+	for _, disputed := range s.State.GetDisputedRanges() {
+		if err := s.confirmRange(ctx, disputed); err != nil {
+			return err
+		}
+	}
+	return s.recoverProposals(ctx)
+}
+
+func (s *Service) reportFalsePage(source protocol.MemberIndex, err error) {
+	s.falseResponses.Inc()
+	s.Logger.Warn("a page of the backfill failed verification", "peer", s.Network.GetPeerEpoch().Members[source].Name, "error", err)
 }
 
 func (s *Service) countMissingEntries() uint64 { return s.State.GetCoverage().CountGapEntries() }
@@ -64,17 +117,20 @@ func buildRequest(gap statestore.Gap, entryCount, ledgerSize uint64) Request {
 	return Request{FirstPosition: gap.EndPosition - min(entryCount, gap.EndPosition-gap.FirstPosition), EndPosition: gap.EndPosition, LedgerSize: ledgerSize}
 }
 
-// fillGaps tries each gap, so that one which no member holds does not block an earlier one.
-func (s *Service) fillGaps(ctx context.Context) error {
-	// The node has executed up to this certificate itself, so no signature of a past epoch is trusted.
-	certificate := s.State.GetHead().Certificate
-	if certificate == nil {
-		return nil
-	}
+// fillGaps fetches whole pages. It tries each gap, so that one which no member holds does not block an earlier one.
+func (s *Service) fillGaps(ctx context.Context, certificate *protocol.Certificate) error {
 	previousCount := s.countMissingEntries()
 	s.isRoundDisputed = false
 	for _, gap := range slices.Backward(s.State.GetCoverage().Gaps) {
-		if err := s.fillGap(ctx, gap, certificate); err != nil && !errors.Is(err, statestore.ErrUnknownBalance) {
+		var err error
+		if gap.EndPosition <= s.State.GetCountStart().LedgerSize {
+			err = s.fillGap(ctx, gap, certificate)
+		} else if s.roundCount-s.lastStagingRound >= fallbackRoundCount {
+			limited, cancel := context.WithTimeout(ctx, maxFallbackDuration)
+			err = s.fillGap(limited, gap, certificate)
+			cancel()
+		}
+		if err != nil && !errors.Is(err, statestore.ErrUnknownBalance) {
 			return err
 		}
 	}
@@ -102,8 +158,7 @@ func (s *Service) fillGap(ctx context.Context, gap statestore.Gap, certificate *
 
 // findHolders returns the members, with or without a role, that claim the last entry of gap.
 func (s *Service) findHolders(ctx context.Context, gap statestore.Gap) (holders []protocol.MemberIndex) {
-	members := slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Peers), func(member protocol.MemberIndex) bool { return member == s.Self })
-	for response := range s.fetchResponses(ctx, members, buildRequest(gap, 1, 0), slotHashTimeout) {
+	for response := range s.fetchResponses(ctx, s.listPeers(), buildRequest(gap, 1, 0), slotHashTimeout) {
 		if response.SlotHash != (protocol.Hash{}) {
 			holders = append(holders, response.from)
 		}
@@ -132,7 +187,7 @@ func (s *Service) fetchPage(ctx context.Context, gap statestore.Gap, source prot
 }
 
 func (s *Service) requestPage(ctx context.Context, source protocol.MemberIndex, request Request) (_ statestore.ProvenPage, hasResponse bool) {
-	for response := range s.fetchResponses(ctx, []protocol.MemberIndex{source}, request, pageTimeout) {
+	if response := s.fetchResponse(ctx, source, request); response != nil {
 		return response.Page, true
 	}
 	return statestore.ProvenPage{}, false
@@ -179,8 +234,7 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 		return false, nil
 	}
 	if errors.Is(err, statestore.ErrInvalidPage) {
-		s.falseResponses.Inc()
-		s.Logger.Warn("a page of the backfill failed verification", "peer", peerName, "error", err)
+		s.reportFalsePage(source, err)
 		return false, nil
 	} else if err != nil {
 		return false, err

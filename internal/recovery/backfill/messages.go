@@ -1,6 +1,8 @@
 package backfill
 
 import (
+	"cmp"
+
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -13,6 +15,10 @@ const (
 	TypeResponse
 	// TypeCertificateRequest is a Request for the finalizations around its entries.
 	TypeCertificateRequest
+	// TypeMemberRequest is a Request for only the entries of the sender's member. It needs protocol version 4.
+	TypeMemberRequest
+	// TypeMemberResponse is a Response with a NextPosition.
+	TypeMemberResponse
 )
 
 const (
@@ -20,6 +26,13 @@ const (
 	maxPageHashCount  = 3 * 64 // Per level, one subtree before the entries and two after them.
 	// maxCertificateCount keeps a response below maxPageSizeBytes with 400 signers. The server may exceed it by one.
 	maxCertificateCount = 100
+
+	// maxMemberRangeSize bounds the entries that a source without an index scans for one request.
+	maxMemberRangeSize = 1 << 18
+	// A member's page has at most maxPageEntryCount entries, and ends once they have fullMemberPageSizeBytes.
+	fullMemberPageSizeBytes = 1 << 20
+	// maxMemberPageHashCount is above the 6 hashes per entry that a full page needs in maxMemberRangeSize positions.
+	maxMemberPageHashCount = 8 * maxPageEntryCount
 )
 
 // Request asks about the entries in [FirstPosition, EndPosition).
@@ -30,8 +43,9 @@ type Request struct {
 	// LedgerSize asks for the last of those entries, proven in the ledger of that size. Zero asks for the
 	// hash of all their slots.
 	LedgerSize uint64
-	// isForCertificates selects TypeCertificateRequest.
-	isForCertificates bool
+	// KnownCount, in a TypeMemberRequest, is the number of entries in the range that the sender has already.
+	KnownCount  uint64
+	messageType protocol.MessageType // Zero selects TypeRequest.
 }
 
 // Response has the page or the slot hash of the Request with its ID, or neither if the node lacks the entries.
@@ -42,46 +56,75 @@ type Response struct {
 	Page     statestore.ProvenPage
 	// Certificates responds to TypeCertificateRequest. The encoding omits an empty list.
 	Certificates []*protocol.Certificate
+	// NextPosition responds to TypeMemberRequest. Page is then a statestore.MemberPage of the positions before it. It is empty
+	// if the node has no more than KnownCount entries. IsPartial is set if the node may lack one.
+	NextPosition uint64
+	IsPartial    bool
 }
 
 // GetType implements protocol.Message.
-func (m *Request) GetType() protocol.MessageType {
-	if m.isForCertificates {
-		return TypeCertificateRequest
+func (m *Request) GetType() protocol.MessageType { return cmp.Or(m.messageType, TypeRequest) }
+
+// GetType implements protocol.Message.
+func (m *Response) GetType() protocol.MessageType {
+	if m.NextPosition != 0 {
+		return TypeMemberResponse
 	}
-	return TypeRequest
+	return TypeResponse
 }
-
-// GetType implements protocol.Message.
-func (*Response) GetType() protocol.MessageType { return TypeResponse }
 
 // AppendTo implements protocol.Message.
 func (m *Request) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, m.ID), m.EndPosition)
-	return codec.AppendUint(codec.AppendUint(buffer, m.EndPosition-m.FirstPosition), m.LedgerSize)
+	if buffer = codec.AppendUint(codec.AppendUint(buffer, m.EndPosition-m.FirstPosition), m.LedgerSize); m.messageType != TypeMemberRequest {
+		return buffer
+	}
+	return codec.AppendUint(buffer, m.KnownCount)
 }
 
-func readRequest(reader *codec.Reader) *Request {
-	request := &Request{ID: reader.ReadUint("request ID"), EndPosition: reader.ReadUint("end position")}
-	request.FirstPosition = request.EndPosition - reader.ReadBounded("entry count", min(maxPageEntryCount, request.EndPosition))
-	request.LedgerSize = reader.ReadUint("ledger size")
+func readRequest(reader *codec.Reader, messageType protocol.MessageType) *Request {
+	request := &Request{messageType: messageType, ID: reader.ReadUint("request ID"), EndPosition: reader.ReadUint("end position")}
+	maxRangeSize := uint64(maxPageEntryCount)
+	if messageType == TypeMemberRequest {
+		maxRangeSize = maxMemberRangeSize
+	}
+	request.FirstPosition = request.EndPosition - reader.ReadBounded("entry count", min(maxRangeSize, request.EndPosition))
+	if request.LedgerSize = reader.ReadUint("ledger size"); messageType == TypeMemberRequest {
+		request.KnownCount = reader.ReadUint("known count")
+	}
 	return request
 }
 
 // AppendTo implements protocol.Message.
 func (m *Response) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendList(m.SlotHash.AppendTo(codec.AppendUint(buffer, m.ID)), m.Page.Hashes, protocol.Hash.AppendTo)
+	if buffer = codec.AppendUint(buffer, m.ID); m.NextPosition != 0 {
+		buffer = codec.AppendBool(codec.AppendUint(buffer, m.NextPosition), m.IsPartial)
+	} else {
+		buffer = m.SlotHash.AppendTo(buffer)
+	}
+	buffer = codec.AppendList(buffer, m.Page.Hashes, protocol.Hash.AppendTo)
 	if buffer = codec.AppendList(buffer, m.Page.Entries, memberhistory.AppendEntry); len(m.Certificates) == 0 {
 		return buffer
 	}
 	return codec.AppendList(buffer, m.Certificates, (*protocol.Certificate).AppendTo)
 }
 
-func readResponse(reader *codec.Reader) *Response {
-	response := &Response{ID: reader.ReadUint("request ID"), SlotHash: protocol.ReadHash(reader), Page: statestore.ProvenPage{
-		Hashes:  codec.ReadList(reader, "hash count", maxPageHashCount, protocol.ReadHash),
+func readPage(reader *codec.Reader, maxHashCount int) statestore.ProvenPage {
+	return statestore.ProvenPage{
+		Hashes:  codec.ReadList(reader, "hash count", maxHashCount, protocol.ReadHash),
 		Entries: codec.ReadList(reader, "entry count", maxPageEntryCount, memberhistory.ReadEntry),
-	}}
+	}
+}
+
+func readMemberResponse(reader *codec.Reader) *Response {
+	return &Response{
+		ID: reader.ReadUint("request ID"), NextPosition: reader.ReadUint("next position"), IsPartial: reader.ReadBool("is partial"),
+		Page: readPage(reader, maxMemberPageHashCount),
+	}
+}
+
+func readResponse(reader *codec.Reader) *Response {
+	response := &Response{ID: reader.ReadUint("request ID"), SlotHash: protocol.ReadHash(reader), Page: readPage(reader, maxPageHashCount)}
 	if reader.HasMore() {
 		response.Certificates = codec.ReadList(reader, "certificate count", maxCertificateCount+1, protocol.ReadCertificate)
 	}

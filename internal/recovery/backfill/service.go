@@ -8,9 +8,12 @@ import (
 	"iter"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -36,11 +39,17 @@ type Config struct {
 	Network *protocol.Network
 	Self    protocol.MemberIndex
 	State   *statestore.Store
-	// Archive, unless nil, serves the entries that State has pruned or holds without their envelopes.
-	Archive    *archive.Store
-	Send       func(protocol.Envelope)
-	Registerer prometheus.Registerer
-	Logger     *slog.Logger
+	// Archive serves the entries that State has pruned or holds without their envelopes. Nil selects an empty one.
+	Archive *archive.Store
+	// ListArchivingPeers, unless nil, returns the peers that claim the entry at position with its envelope.
+	ListArchivingPeers func(position uint64) []protocol.MemberIndex
+	// Peers, unless nil, spares the recovery of the member's entries the timeouts of disconnected peers.
+	Peers protocol.PeerView
+	// IsStateUnconfirmed, unless nil, is that of snapshot.Service.
+	IsStateUnconfirmed func() bool
+	Send               func(protocol.Envelope)
+	Registerer         prometheus.Registerer
+	Logger             *slog.Logger
 }
 
 type peerRequest struct {
@@ -64,6 +73,12 @@ type Service struct {
 	isRoundDisputed    bool
 	hasLackedEnvelope  bool
 	disputedRoundCount int // Of the latest rounds that a dispute has left without progress.
+	roundCount         int // Of the rounds that had a certificate.
+	lastStagingRound   int // The last that staged a new entry, or 0.
+
+	// GetStatus reads these.
+	missingOwnCount  atomic.Int64
+	failedRoundCount atomic.Int64 // Of the latest rounds without progress.
 
 	// auditPathSemaphore has capacity 1, so that with Run the node stays within the maxPeerRequestCount of its peers.
 	auditPathSemaphore chan struct{}
@@ -85,6 +100,9 @@ func NewService(config Config) *Service {
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "lindqvist_backfill_" + name, Help: help})
 	}
+	if config.Archive == nil {
+		config.Archive = archive.OpenStore(archive.StoreConfig{FS: vfs.NewMem(), Directory: "/", FilteredRangesPath: "/filtered", Network: config.Network, State: config.State, Logger: config.Logger})
+	}
 	return &Service{
 		Config: config, requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
 		openRequests: map[uint64]openRequest{}, auditPathSemaphore: make(chan struct{}, 1),
@@ -98,14 +116,16 @@ func NewService(config Config) *Service {
 
 // HandleFrame processes a frame of one of the message types without blocking. An error is the sender's fault.
 func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
-	if messageType == TypeResponse {
-		return s.handleResponse(from, payload)
+	switch messageType {
+	case TypeResponse:
+		return s.handleResponse(from, payload, readResponse)
+	case TypeMemberResponse:
+		return s.handleResponse(from, payload, readMemberResponse)
 	}
-	request, err := codec.Decode(payload, readRequest)
+	request, err := codec.Decode(payload, func(reader *codec.Reader) *Request { return readRequest(reader, messageType) })
 	if err != nil {
 		return err
 	}
-	request.isForCertificates = messageType == TypeCertificateRequest
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.requestCounts[from] == maxPeerRequestCount || len(s.requests) == maxQueuedRequestCount {
@@ -118,7 +138,7 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 }
 
 // handleResponse decodes only the first response of an asked member to a request in progress.
-func (s *Service) handleResponse(from protocol.MemberIndex, payload []byte) error {
+func (s *Service) handleResponse(from protocol.MemberIndex, payload []byte, read func(*codec.Reader) *Response) error {
 	requestID := codec.NewReader(payload).ReadUint("request ID")
 	s.mutex.Lock()
 	request := s.openRequests[requestID]
@@ -128,7 +148,7 @@ func (s *Service) handleResponse(from protocol.MemberIndex, payload []byte) erro
 	if !isAwaited {
 		return nil
 	}
-	response, err := codec.Decode(payload, readResponse)
+	response, err := codec.Decode(payload, read)
 	if err == nil {
 		request.responses <- peerResponse{from, response}
 	}
@@ -168,6 +188,18 @@ func (s *Service) fetchResponses(ctx context.Context, members []protocol.MemberI
 	}
 }
 
+// fetchResponse returns the response of source, or nil after pageTimeout.
+func (s *Service) fetchResponse(ctx context.Context, source protocol.MemberIndex, request Request) *Response {
+	for response := range s.fetchResponses(ctx, []protocol.MemberIndex{source}, request, pageTimeout) {
+		return response.Response
+	}
+	return nil
+}
+
+func (s *Service) listPeers() []protocol.MemberIndex {
+	return slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool { return peer == s.Self })
+}
+
 // RunServer responds to requests until ctx ends, or until an error of the node's own storage.
 func (s *Service) RunServer(ctx context.Context) error {
 	for {
@@ -176,11 +208,12 @@ func (s *Service) RunServer(ctx context.Context) error {
 			return nil
 		case request := <-s.requests:
 			startTime := time.Now()
-			response, err := s.buildResponse(request.Request)
+			member := s.Network.GetPeerEpoch().GetOwner(request.from)
+			response, err := s.buildResponse(request.Request, member)
 			if err != nil {
 				return err
 			}
-			filterEntries(response.Page.Entries, s.Network.GetPeerEpoch().GetOwner(request.from))
+			filterEntries(response.Page.Entries, member)
 			s.mutex.Lock()
 			s.requestCounts[request.from]--
 			s.mutex.Unlock()
@@ -193,18 +226,17 @@ func (s *Service) RunServer(ctx context.Context) error {
 	}
 }
 
-func (s *Service) buildResponse(request *Request) (_ *Response, err error) {
-	response, readSlotHash, readProvenPage := &Response{ID: request.ID}, s.State.ReadSlotHash, s.State.ReadProvenPage
-	if s.Archive != nil {
-		readSlotHash, readProvenPage = s.Archive.ReadSlotHash, s.Archive.ReadProvenPage
-	}
+func (s *Service) buildResponse(request *Request, member protocol.MemberIndex) (_ *Response, err error) {
+	response := &Response{ID: request.ID}
 	switch {
-	case request.isForCertificates:
+	case request.messageType == TypeMemberRequest:
+		response, err = s.buildMemberResponse(request, member)
+	case request.messageType == TypeCertificateRequest:
 		response.Certificates, err = s.State.ReadBoundingFinalizations(request.FirstPosition, request.EndPosition, maxCertificateCount)
 	case request.LedgerSize == 0:
-		response.SlotHash, err = readSlotHash(request.FirstPosition, request.EndPosition)
+		response.SlotHash, err = s.Archive.ReadSlotHash(request.FirstPosition, request.EndPosition)
 	default:
-		response.Page, err = readProvenPage(request.FirstPosition, request.EndPosition, request.LedgerSize, maxPageSizeBytes)
+		response.Page, err = s.Archive.ReadProvenPage(request.FirstPosition, request.EndPosition, request.LedgerSize, maxPageSizeBytes)
 		if isMissing(err) && request.EndPosition == request.FirstPosition+1 {
 			response.Page, err = s.State.ReadOwnProvenPage(request.FirstPosition, request.LedgerSize)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
@@ -80,6 +81,7 @@ type NodeView interface {
 	CheckAvailability(current, next *protocol.Configuration) error
 	// FetchAuditPath is that of backfill.Service. It can take seconds.
 	FetchAuditPath(ctx context.Context, entry ledger.Entry) error
+	GetBackfillStatus() backfill.Status
 	// WaitForNewCheckpoint returns once the node has committed a checkpoint whose slot began after the call. It then has
 	// every entry that was final at any node before the call.
 	WaitForNewCheckpoint(ctx context.Context) error

@@ -96,7 +96,9 @@ func (s *server) convertToProblem(err error) *client.Problem {
 	case errors.Is(err, outbox.ErrUnauthorized):
 		return withReason("DS0H", newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized, "%v", err))
 	case errors.Is(err, outbox.ErrOutcomeUnknown):
-		return newRefusal(http.StatusServiceUnavailable, client.CodeOutcomeUnknown, "%v", err)
+		return newRefusal(http.StatusServiceUnavailable, client.CodeOutcomeUnknown, "%v%s", err, s.describeStalledBackfill())
+	case errors.Is(err, outbox.ErrHistoryGap):
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v%s", err, s.describeStalledBackfill())
 	case errors.Is(err, outbox.ErrUndetermined), errors.Is(err, statestore.ErrReindexing):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	case errors.Is(err, outbox.ErrOverloaded):

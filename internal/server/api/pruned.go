@@ -23,16 +23,26 @@ func (s *server) describePruned(pruned *statestore.PrunedError) *client.Problem 
 // markAwaitingBackfill makes the 410 problem, which concerns the member's own history, retryable while that has a gap.
 func (s *server) markAwaitingBackfill(problem *client.Problem) *client.Problem {
 	if s.Store.CountGaps() > 0 {
-		problem.Detail += "; repeat it when history.member_gaps in the node's status is empty"
+		problem.Detail += "; repeat it when history.member_gaps in the node's status is empty" + s.describeStalledBackfill()
 		problem.IsRetryable, problem.RetryAfterSeconds = true, httpserver.RetryAfterSeconds
 	}
 	return problem
 }
 
+// describeStalledBackfill returns the end of a refusal that waits for a gap of the member's history, or "" while the backfill progresses.
+func (s *server) describeStalledBackfill() string {
+	if !s.Node.GetBackfillStatus().IsStalled {
+		return ""
+	}
+	return "; the backfill is stalled, because no reachable node supplies the missing entries, so waiting may not help: " +
+		"the operator must bring such a node online, or run lindqvist restore --fill-gaps"
+}
+
 // describeHistory returns the ranges of the ledger that the node serves.
 func (s *server) describeHistory() client.History {
 	coverage := s.Store.GetCoverage()
-	history := client.History{FirstPosition: coverage.FirstPosition}
+	status := s.Node.GetBackfillStatus()
+	history := client.History{FirstPosition: coverage.FirstPosition, MissingMemberEntries: status.MissingOwnCount, IsBackfillStalled: status.IsStalled}
 	history.FirstIndexedPosition, _ = coverage.GetFirstKnownID()
 	for _, gap := range coverage.Gaps {
 		history.MemberGaps = append(history.MemberGaps, client.HistoryGap{

@@ -55,7 +55,10 @@ func (n *node) getSnapshotDirectory() snapshot.Directory {
 
 func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	n.openArchive()
-	n.backfill = backfill.NewService(backfill.Config{Archive: n.archive.Store, Network: n.network, Self: n.self, State: n.state, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger})
+	n.backfill = backfill.NewService(backfill.Config{
+		Network: n.network, Self: n.self, State: n.state, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
+		Archive: n.archive.Store, ListArchivingPeers: n.archive.ListHolders, IsStateUnconfirmed: func() bool { return n.snapshots.IsStateUnconfirmed() },
+	})
 	n.snapshots, err = snapshot.Open(snapshot.Config{
 		Settings: n.History, Directory: n.getSnapshotDirectory(), Network: n.network, Self: n.self, Signer: consensusSigner,
 		State: n.state, Blocks: n.blocks, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
@@ -78,6 +81,9 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 func (n *node) FetchAuditPath(ctx context.Context, entry ledger.Entry) error {
 	return n.backfill.FetchAuditPath(ctx, entry)
 }
+
+// GetBackfillStatus implements api.NodeView.
+func (n *node) GetBackfillStatus() backfill.Status { return n.backfill.GetStatus() }
 
 // isSuspendedRequest reports whether message would replay history that a snapshot may replace.
 func (n *node) isSuspendedRequest(message protocol.Message) bool {

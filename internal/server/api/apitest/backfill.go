@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -12,6 +13,14 @@ import (
 func (n *Node) FetchAuditPath(ctx context.Context, entry ledger.Entry) error {
 	return n.backfill.Load().FetchAuditPath(ctx, entry)
 }
+
+// GetBackfillStatus implements api.NodeView.
+func (n *Node) GetBackfillStatus() backfill.Status {
+	return *cmp.Or(n.BackfillStatus.Load(), &backfill.Status{})
+}
+
+// RunBackfill runs the node's backfill until it has finished or ctx ends.
+func (n *Node) RunBackfill(ctx context.Context) error { return n.backfill.Load().Run(ctx) }
 
 // sendBackfillMessage delivers envelope from the node of sender. A member without a node responds that it lacks the entries.
 func (l *Ledger) sendBackfillMessage(sender protocol.MemberIndex, envelope protocol.Envelope) {

@@ -45,6 +45,8 @@ type Node struct {
 	Tokens *tokenstore.Store
 	// IsBehind makes Tokens.IsCurrent false.
 	IsBehind atomic.Bool
+	// BackfillStatus, unless nil, is the result of GetBackfillStatus.
+	BackfillStatus atomic.Pointer[backfill.Status]
 	// Scheduler has one permit.
 	Scheduler *cpuscheduler.Scheduler
 
