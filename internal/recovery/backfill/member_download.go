@@ -142,7 +142,7 @@ func acquireSource(ctx context.Context, candidates []*source) (_ int, isAcquired
 const (
 	rankOwnNode = iota // It has the member's history.
 	rankIndexed        // It has the range in files with an index by member.
-	rankHolder         // It has to scan its blocks, unless it has pruned them.
+	rankHolder         // It has to scan each commit in which the member is a party.
 	rankOther
 	rankCount
 )

@@ -22,40 +22,63 @@ func (f pageFill) isFull() bool {
 	return f.entryCount >= maxPageEntryCount || f.sizeBytes >= fullMemberPageSizeBytes
 }
 
+// memberPageBuilder collects the first page of a member's entries.
+type memberPageBuilder struct {
+	Response
+	fill      pageFill
+	heldCount uint64 // Includes the entries after the page.
+}
+
+func (b *memberPageBuilder) addEntries(member protocol.MemberIndex, entries []ledger.Entry) {
+	for _, entry := range entries {
+		if !memberhistory.IsParty(member, entry.Operation) {
+			continue
+		}
+		if memberhistory.CheckEnvelope(member, entry) != nil {
+			b.IsPartial = true
+		} else if b.heldCount++; !b.fill.isFull() {
+			b.fill.addEntry(entry)
+			if b.Page.Entries = append(b.Page.Entries, entry); b.fill.isFull() {
+				b.NextPosition = entry.Position + 1
+			}
+		}
+	}
+}
+
 // buildMemberResponse returns the first page of the entries of member that request asks for, as far as the node has them.
-func (s *Service) buildMemberResponse(request *Request, member protocol.MemberIndex) (_ *Response, err error) {
-	response := &Response{ID: request.ID, NextPosition: request.EndPosition}
-	if request.EndPosition > request.LedgerSize || request.LedgerSize > s.State.GetHead().Checkpoint.LedgerSize {
+func (s *Service) buildMemberResponse(request *Request, member protocol.MemberIndex) (*Response, error) {
+	ranges, err := s.listSearchedRanges(request, member)
+	if err != nil {
+		return nil, err
+	}
+	builder := memberPageBuilder{Response: Response{ID: request.ID, NextPosition: request.EndPosition}}
+	for _, searched := range ranges {
+		// A full page ends the search, unless the requester may have every entry already.
+		for position := searched.FirstPosition; position < searched.EndPosition && (!builder.fill.isFull() || builder.heldCount <= request.KnownCount); {
+			entries, coveredEnd, isComplete, err := s.readMemberEntries(member, position, searched.EndPosition)
+			if err != nil {
+				return nil, err
+			}
+			position, builder.IsPartial = coveredEnd, builder.IsPartial || !isComplete
+			builder.addEntries(member, entries)
+		}
+	}
+	if builder.heldCount == 0 || (builder.heldCount <= request.KnownCount && !builder.IsPartial) {
+		return &Response{ID: request.ID, NextPosition: request.EndPosition, IsPartial: builder.IsPartial}, nil
+	}
+	builder.Page.Hashes, err = s.readHashes(statestore.ListProofNodes(builder.Page.Entries, request.LedgerSize), request.LedgerSize)
+	return &builder.Response, err
+}
+
+// listSearchedRanges returns the parts of request that can have an entry of member. Only a holder lacks an index of those entries.
+func (s *Service) listSearchedRanges(request *Request, member protocol.MemberIndex) ([]memberhistory.Range, error) {
+	switch {
+	case request.EndPosition > request.LedgerSize || request.LedgerSize > s.State.GetHead().Checkpoint.LedgerSize:
 		return nil, statestore.ErrOutOfRange
+	case member == s.State.GetSelf() || s.Network.GetCurrentEpoch().IsSubscriber(s.Self):
+		return []memberhistory.Range{{FirstPosition: request.FirstPosition, EndPosition: request.EndPosition}}, nil
 	}
-	var fill pageFill
-	var heldCount uint64
-	// A full page ends the search, unless the requester may have every entry already.
-	for position := request.FirstPosition; position < request.EndPosition && (!fill.isFull() || heldCount <= request.KnownCount); {
-		entries, coveredEnd, isComplete, err := s.readMemberEntries(member, position, request.EndPosition)
-		if err != nil {
-			return nil, err
-		}
-		position, response.IsPartial = coveredEnd, response.IsPartial || !isComplete
-		for _, entry := range entries {
-			if !memberhistory.IsParty(member, entry.Operation) {
-				continue
-			}
-			if memberhistory.CheckEnvelope(member, entry) != nil {
-				response.IsPartial = true
-			} else if heldCount++; !fill.isFull() {
-				fill.addEntry(entry)
-				if response.Page.Entries = append(response.Page.Entries, entry); fill.isFull() {
-					response.NextPosition = entry.Position + 1
-				}
-			}
-		}
-	}
-	if heldCount == 0 || (heldCount <= request.KnownCount && !response.IsPartial) {
-		return &Response{ID: request.ID, NextPosition: request.EndPosition, IsPartial: response.IsPartial}, nil
-	}
-	response.Page.Hashes, err = s.readHashes(statestore.ListProofNodes(response.Page.Entries, request.LedgerSize), request.LedgerSize)
-	return response, err
+	return s.State.ListPartyRanges(member, request.FirstPosition, request.EndPosition)
 }
 
 // readMemberEntries returns entries in [first, coveredEnd). If isComplete, they include all of member's.

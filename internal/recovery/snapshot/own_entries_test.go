@@ -316,3 +316,28 @@ func TestRecoveryFetchesTheTextOfAnOpenProposal(t *testing.T) {
 		require.Equal(t, change.ComputeHash(), actual.ComputeHash())
 	})
 }
+
+func TestNewSecondaryRecoversFromItsPrunedPrimary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fixture := protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)
+		members := &fixture.Genesis.Configuration.Members
+		*members = append(*members, new((*members)[testJoiner].NewSecondary(1, "127.0.0.1:1",
+			protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey())))
+		cluster := newOwnEntriesCluster(t, fixture)
+		cluster.diffs = append(cluster.diffs, cluster.chain.CommitOperations(protocoltest.NewTransfer(1, testJoiner, testJoiner, 1, 0)))
+		cluster.addPayments(agedBlockCount, 4, 28)
+		primary := cluster.startNode(testJoiner, vfs.NewMem())
+		cluster.commitUpTo(primary, len(cluster.diffs))
+		primary.pruneUpTo(t, cluster, cluster.diffs[5].Checkpoint.Slot)
+		for cluster.addPayments(1, 1, 1); len(cluster.diffs)%4 != 3; { // The head is no snapshot point.
+			cluster.addPayments(1, 1, 1)
+		}
+		cluster.startSigners(0)
+		cluster.commitUpTo(primary, len(cluster.diffs))
+		secondary := cluster.joinFromSnapshot()
+		backfilling := &testNode{Service: &Service{Config: secondary.Config}}
+		backfilling.Self = testJoiner + 1
+		require.Zero(t, new(recovery).run(t, backfilling, primary).foreignCount)
+		cluster.requireOwnHistory(secondary)
+	})
+}
