@@ -129,7 +129,7 @@ func TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer(t *testing.T) {
 	timing := protocol.GetDefaultTiming()
 	timing.SlotMs, timing.MergeDepthMs, timing.EpochGraceMs = 125, 2500, 2500
 	cluster, err := labnet.Start(t.Context(), labnet.Spec{
-		NodeCount: 4, Timing: &timing, Retention: snapshot.GetMinRetention(timing), MaxReplayEntryCount: 1,
+		NodeCount: 5, SignerCount: 4, ProducerCount: 4, Timing: &timing, Retention: snapshot.GetMinRetention(timing), MaxReplayEntryCount: 1,
 		Faults: []labnet.Fault{{Action: labnet.ActionByzantine, Members: []int{2}, Behaviors: []string{"false-history"}}},
 	})
 	devnettest.RequireNoError(t, err)
@@ -144,6 +144,9 @@ func TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer(t *testing.T) {
 	})
 	devnettest.RequireNoError(t, errors.Join(err, cluster.KillNode(3)))
 	killedAt := time.Now()
+	// The other party keeps an entry even after pruning, so the gap lasts only without that party's node.
+	devnettest.SendTransfer(t, devnettest.NewClient(t, cluster.Nodes[4], nil), "member-003")
+	devnettest.RequireNoError(t, cluster.KillNode(4))
 	loadContext, stopLoad := context.WithCancel(t.Context())
 	var load sync.WaitGroup
 	defer load.Wait()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
@@ -151,9 +152,9 @@ const (
 // a preferred source which omits entries cannot block the recovery.
 func (p *memberPass) rankSources(position uint64) (ranked [rankCount][]*source) {
 	epoch := p.Network.GetPeerEpoch()
-	var archiving []protocol.MemberIndex
+	archiving := archive.ListKeepers(p.Network.Genesis, epoch, position/p.Network.Timing.GetSegmentEntryCount())
 	if p.ListArchivingPeers != nil {
-		archiving = p.ListArchivingPeers(position)
+		archiving = append(archiving, p.ListArchivingPeers(position)...)
 	}
 	for _, index := range rand.Perm(len(p.sources)) {
 		candidate, rank := p.sources[index], rankOther

@@ -45,6 +45,9 @@ func (n *node) listStorageWarnings() (warnings []string) {
 		if n.state.CheckIDCoverage(n.member) != nil {
 			warning += ", and it cannot tell whether an ID was paid, so by default it refuses new payments"
 		}
+		if n.backfill.GetStatus().IsStalled {
+			warning += "; the backfill is stalled, because no reachable node supplies the missing entries: bring such a node online, or run lindqvist restore --fill-gaps"
+		}
 		warnings = append(warnings, warning)
 	}
 	if err := n.state.CheckReferences(); err != nil {
