@@ -2,7 +2,7 @@
 
 **Problem.** The backfill downloads every entry of a gap to find one member's, because a Merkle proof shows that an entry exists, but not that none is missing.
 With 400 equally busy members, 199 of 200 downloaded entries are discarded. A count in the state lets a node fetch only its own, and know when it has them all.
-It must be part of a protocol version, so version 4 has it, although no recovery uses it yet.
+It must be part of a protocol version, so version 4 has it. [The recovery](own-history-recovery.md) uses it.
 
 **Rule.** A position counts once for each member that `ledger.GetParties` names, the function that also selects the member history. Counting starts at the later of
 the activation and the member's admission. A pruned node could not compute an earlier start, so a complete count says nothing about earlier history: that stays a gap
