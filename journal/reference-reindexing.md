@@ -28,7 +28,13 @@ Searches and duplicate checks get 503 until the range is done, so neither can mi
 **A trap.** Indexing a record again repeats elements. `Find` removed repeats only after it had applied the query's limit to each run, so a page could come back
 short, look like the last, and hide later entries. Runs now omit repeats.
 
-**Measured** with four nodes on loopback and a million own entries, on a machine with twice as many runnable threads as cores (one run):
-a plain restart took 3.9 s, the one after a new memo key 2.4 s, and the next 1.6 s. The spread is that of the machine.
+**Measured** with four nodes on loopback, on a machine with two to three times as many runnable threads as cores. Seconds until `ready`, alternately, in steps of 0.2 s:
+
+| Own entries | Plain restart | After a new memo key |
+|---|---|---|
+| 100,000 | 2.0, 1.4, 1.4 | 1.6, 1.6, 2.4 |
+| 1,000,000 | 1.6, 3.3, 1.8; earlier 3.9 | 1.6, 3.4, 3.0; earlier 2.4 |
+
+The worst pair is 1.7 times at both sizes, which is within the spread of the plain restarts.
 `TestNewMemoKeyIndexesNoEntryAgain` counts the opened memos instead: none at 1,000 and at 10,000 entries.
 `TestLateMemoKeyIndexesOnlyTheEntriesSinceItsListing` has the same bound at both sizes.
