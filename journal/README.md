@@ -110,6 +110,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The member history as a log with one index](member-history.md)
 - [Snapshots and retention](snapshots.md)
 - [Recovering the member's history after a snapshot](backfill.md)
+- [The archive: segments, keepers and confirmed deletion](archive.md)
 - [Backing up a running node](backup.md)
 - [Authenticating backups](backup-authentication.md)
 - [Verifying a backup that has no signature](backup-verification.md)

@@ -64,6 +64,10 @@ func describeStatus(status *client.StatusReport) []field {
 		{"Peers", fmt.Sprintf("%d of %d connected", status.Peers.ConnectedCount, status.Peers.TotalCount)},
 		{"Clock offset", fmt.Sprintf("%d ms (positive if this node's clock is behind)", status.ClockOffsetMs)},
 	}
+	if archive := status.Archive; archive != nil && len(archive.Ranges) > 0 {
+		fields = append(fields, field{"Archive", fmt.Sprintf("each range has at least %d of %d keepers, %d required; %d entries to download",
+			archive.Ranges[0].KeeperCount, archive.KeeperCount, archive.RequiredKeeperCount, archive.MissingEntryCount)})
+	}
 	fields = append(fields, describeGovernanceHealth(&status.Governance)...)
 	for _, warning := range status.Warnings {
 		fields = append(fields, field{"Warning", warning})
