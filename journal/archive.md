@@ -30,7 +30,13 @@ Only the last row was chosen by measurement. The other alternatives were rejecte
 `lindqvist-lab bench --nodes 16 --signers 4 --producers 4 --rate 3000 --submit bulk --duration 300s --accounts 100000 --merge-depth 20s --retention 60s --keepers 4 --segment-entries 16384 --archive SETTING`,
 on `wan` and 8 shared cores. A member's share is a quarter here, not a twentieth, and its own memos are an eighth of all, not a two-hundredth.
 
-RESULTS
+| Run | Bytes received per payload byte: median plain member; worst node | Archive per plain member |
+|---|---|---|
+| `"all"`, fixed pages | 1.25; 1.37 | Up to 523 MB |
+| `"all"`, adaptive pages | 1.30; 1.53 | 96% or more of the entries, while the load ran |
+| `"share"`, fixed pages | 0.56; 1.25 (a signer) | 105 to 181 MB |
+
+The worst node of `"all"` is above the limit of 1.35. The machine's load average was 40 to 125, and every run missed its latency limits and refused 0.4 to 1% of the transfers, so they say nothing about latency.
 
 With fixed pages, the three nodes of the one region without a holder downloaded only 419,000 to 459,000 of 926,000 entries: one page per round trip is about 1 MB/s. We had assumed that a source
 is always near. That is also false for a keeper that refills its share.
