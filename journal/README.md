@@ -110,6 +110,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The member history as a log with one index](member-history.md)
 - [Snapshots and retention](snapshots.md)
 - [Recovering the member's history after a snapshot](backfill.md)
+- [Recovering only the member's own entries](own-history-recovery.md)
+- [Keeping the reference index across a change of the memo keys](reference-reindexing.md)
 - [The archive: segments, keepers and confirmed deletion](archive.md)
 - [Backing up a running node](backup.md)
 - [Authenticating backups](backup-authentication.md)
