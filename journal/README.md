@@ -125,6 +125,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The cost of a submitted transfer and of an event](request-coalescing.md)
 - [The cost of one request per transfer](request-pacing.md)
 - [JSON for events and responses](json-codecs.md)
+- [Protobuf as a second media type](protobuf.md)
+- [The speed of payment files and statements](file-speed.md)
 - [Waking the requests that a commit resolves](request-wakeups.md)
 - [Listings whose cost does not grow with the ledger](listings.md)
 - [Remittances on a small and a large ledger](remittance-timings.md)
