@@ -19,7 +19,7 @@ const settleByField = "settle_by"
 
 // findMessageDeadline returns the settle_by of reserved, which execution enforces too. Without one, it is paymentfile.FindDeadline
 // for the plaintext memo, which only the creditor's node can enforce.
-func (s *server) findMessageDeadline(reserved ledger.Entry, memo string) (deadline time.Time, path string) {
+func (s *submissionService) findMessageDeadline(reserved ledger.Entry, memo string) (deadline time.Time, path string) {
 	if settleByMs, isPresent := reserved.Operation.GetSettleByMs(); isPresent {
 		return time.UnixMilli(settleByMs).UTC(), settleByField
 	}
@@ -43,7 +43,7 @@ func (s *server) findMessageDeadline(reserved ledger.Entry, memo string) (deadli
 }
 
 // findPolicyBefore returns the policy under which reserved was executed, if this node's history has it.
-func (s *server) findPolicyBefore(reserved ledger.Entry) (_ protocol.AccountPolicy, isFound bool) {
+func (s *submissionService) findPolicyBefore(reserved ledger.Entry) (_ protocol.AccountPolicy, isFound bool) {
 	filter := memberhistory.Filter{Kinds: []protocol.OperationKind{protocol.KindAccountPolicy}, Status: memberhistory.StatusApplied}
 	for cursor := &reserved.Position; cursor != nil; {
 		page, err := s.Store.ListEntries(filter, statestore.PageQuery{Cursor: cursor, IsDescending: true})
@@ -63,7 +63,7 @@ func (s *server) findPolicyBefore(reserved ledger.Entry) (_ protocol.AccountPoli
 
 // applyMessageDeadline keeps acceptance from settling reserved after a deadline of the pacs.008 in its memo. The expiry
 // of that transfer bounds only its reservation.
-func (s *server) applyMessageDeadline(acceptance *protocol.Operation, reserved ledger.Entry, memo string) error {
+func (s *submissionService) applyMessageDeadline(acceptance *protocol.Operation, reserved ledger.Entry, memo string) error {
 	deadline, path := s.findMessageDeadline(reserved, memo)
 	if path == "" {
 		return nil
@@ -83,7 +83,7 @@ func (s *server) applyMessageDeadline(acceptance *protocol.Operation, reserved l
 }
 
 // limitDefaultExpiry is outbox.SubmitOptions.LimitDefaultExpiry. An explicit expiry in its place would revive an expired attempt.
-func (s *server) limitDefaultExpiry(operation *protocol.Operation, defaultExpiryMs int64) (int64, error) {
+func (s *submissionService) limitDefaultExpiry(operation *protocol.Operation, defaultExpiryMs int64) (int64, error) {
 	if settleByMs, isPresent := operation.GetSettleByMs(); isPresent {
 		return min(defaultExpiryMs, settleByMs), nil
 	}
@@ -96,7 +96,7 @@ func (s *server) limitDefaultExpiry(operation *protocol.Operation, defaultExpiry
 
 // findAcceptanceDeadline returns the open reservation of this node's member that operation accepts, and the result of
 // paymentfile.FindDeadline for it. It returns no path for any other operation.
-func (s *server) findAcceptanceDeadline(operation *protocol.Operation) (reserved ledger.Entry, deadline time.Time, path string, _ error) {
+func (s *submissionService) findAcceptanceDeadline(operation *protocol.Operation) (reserved ledger.Entry, deadline time.Time, path string, _ error) {
 	if operation.Kind != protocol.KindAcceptance || operation.Member != s.Self {
 		return reserved, deadline, "", nil
 	}
@@ -118,7 +118,7 @@ func (s *server) findAcceptanceDeadline(operation *protocol.Operation) (reserved
 
 // checkBatchDeadlines returns the reason to refuse the new attempts of batch, if it accepts a transfer to this node's
 // member whose message deadline has passed. Only the creditor's node can read that deadline.
-func (s *server) checkBatchDeadlines(batch *protocol.Batch) error {
+func (s *submissionService) checkBatchDeadlines(batch *protocol.Batch) error {
 	finalTime := s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)
 	for index := range batch.Operations {
 		reserved, deadline, path, err := s.findAcceptanceDeadline(&batch.Operations[index])

@@ -13,7 +13,7 @@ import (
 
 func TestEveryAuthenticatedRouteWritesAnAccessRecord(t *testing.T) {
 	var log bytes.Buffer
-	s := &server{Config: Config{Network: newFixtureNetwork(), Tokens: openTokenStore(t), AccessLogger: slog.New(slog.NewTextHandler(&log, nil))}}
+	s := newServer(Config{Network: newFixtureNetwork(), Tokens: openTokenStore(t), AccessLogger: slog.New(slog.NewTextHandler(&log, nil))}, nil)
 	records := map[string]string{}
 	for _, route := range s.listRoutes() {
 		if !strings.HasPrefix(route.path, "/v1") {

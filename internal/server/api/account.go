@@ -24,11 +24,11 @@ type accountRequest struct {
 	isCurrent        bool
 }
 
-func (s *server) parseAccountRequest(request *http.Request) (accountRequest, error) {
+func (s *queryService) parseAccountRequest(request *http.Request) (accountRequest, error) {
 	return s.findAccount(request.PathValue("member"), request.PathValue("account"))
 }
 
-func (s *server) findAccount(memberName, name string) (account accountRequest, err error) {
+func (s *queryService) findAccount(memberName, name string) (account accountRequest, err error) {
 	account.name = name
 	if err := protocol.ValidateName(account.name); err != nil {
 		return account, newFieldProblem(http.StatusBadRequest, "account", "%v", err)
@@ -40,13 +40,13 @@ func (s *server) findAccount(memberName, name string) (account accountRequest, e
 	return account, err
 }
 
-func (s *server) describeUnknownAccount(account accountRequest, head statestore.Head) error {
+func (s *queryService) describeUnknownAccount(account accountRequest, head statestore.Head) error {
 	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "account: %s has no account %q at ledger size %d", account.memberName, account.name, head.Checkpoint.LedgerSize)
 	problem.Field, problem.Checkpoint = "account", new(s.describeCheckpoint(head, account.isCurrent))
 	return withReason("AC01", problem)
 }
 
-func (s *server) getAccount(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) getAccount(writer http.ResponseWriter, request *http.Request) error {
 	account, err := s.parseAccountRequest(request)
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (s *server) getAccount(writer http.ResponseWriter, request *http.Request) e
 	return writeJSON(writer, http.StatusOK, &description)
 }
 
-func (s *server) describeAccount(account accountRequest) (client.Account, error) {
+func (s *queryService) describeAccount(account accountRequest) (client.Account, error) {
 	chain := s.Node.GetTentativeChain()
 	final, exists, head, err := s.Store.ReadAccount(account.member, []byte(account.name))
 	if err != nil {
@@ -77,7 +77,7 @@ func (s *server) describeAccount(account accountRequest) (client.Account, error)
 }
 
 // getFirstSlotFrom returns the first slot whose ledger time is not before instant.
-func (s *server) getFirstSlotFrom(instant time.Time) protocol.Slot {
+func (s *queryService) getFirstSlotFrom(instant time.Time) protocol.Slot {
 	slot := s.Network.GetSlotAt(instant)
 	if s.Network.GetSlotTime(slot).Before(instant) {
 		slot++
@@ -93,7 +93,7 @@ type statementQuery struct {
 	omitMemos bool
 }
 
-func (s *server) parseStatementQuery(request *http.Request) (statementQuery, error) {
+func (s *queryService) parseStatementQuery(request *http.Request) (statementQuery, error) {
 	query := newQueryParser(request)
 	from, to := query.parseTime("from"), query.parseTime("to")
 	parsed := statestore.StatementQuery{FromSlot: s.getFirstSlotFrom(from), Cursor: query.parseUint("cursor", 0, math.MaxInt64), Limit: query.parsePageSize()}
@@ -113,7 +113,7 @@ func (s *server) parseStatementQuery(request *http.Request) (statementQuery, err
 	return statementQuery{parsed, from, to, format, query.parseOmitMemos(request)}, query.err
 }
 
-func (s *server) readStatement(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) readStatement(writer http.ResponseWriter, request *http.Request) error {
 	query, err := s.parseStatementQuery(request)
 	if err != nil {
 		return err
@@ -148,7 +148,7 @@ func (s *server) readStatement(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-func (s *server) readStatementPage(account accountRequest, query statementQuery) (statestore.StatementPage, error) {
+func (s *queryService) readStatementPage(account accountRequest, query statementQuery) (statestore.StatementPage, error) {
 	query.Account = []byte(account.name)
 	page, err := s.Store.ReadStatement(query.StatementQuery)
 	if errors.Is(err, statestore.ErrUnknownAccount) {
@@ -169,7 +169,7 @@ func (s *server) readStatementPage(account accountRequest, query statementQuery)
 }
 
 // encodeStatement writes one page to document, and the fields that CSV lacks to header.
-func (s *server) encodeStatement(document *bytes.Buffer, header http.Header, request *http.Request, account accountRequest, query statementQuery) (contentType []string, _ error) {
+func (s *queryService) encodeStatement(document *bytes.Buffer, header http.Header, request *http.Request, account accountRequest, query statementQuery) (contentType []string, _ error) {
 	page, err := s.readStatementPage(account, query)
 	if err != nil {
 		return nil, err
@@ -210,7 +210,7 @@ func describeOpenPeriod(to time.Time, checkpoint client.Checkpoint) error {
 		to.UTC().Format(time.RFC3339Nano), checkpoint.Time.Format(time.RFC3339Nano))
 }
 
-func (s *server) describeStatement(account accountRequest, page *statestore.StatementPage, omitMemos bool) (_ client.Statement, err error) {
+func (s *queryService) describeStatement(account accountRequest, page *statestore.StatementPage, omitMemos bool) (_ client.Statement, err error) {
 	statement := client.Statement{
 		Member: account.memberName, Account: account.name, Currency: page.Currency.String(), HasDisputedTimes: page.HasDisputedTimes,
 		OpeningBalance: s.formatMoney(page.OpeningBalance, page.Currency), ClosingBalance: s.formatMoney(page.ClosingBalance, page.Currency),
@@ -248,7 +248,7 @@ func (s *server) describeStatement(account accountRequest, page *statestore.Stat
 // findOppositePosting returns the other side of the leg of an own posting. A member has at most one
 // debit and one credit in an operation, and the postings of a leg are adjacent. The other side of a
 // decision is the other account of its transfer.
-func (s *server) findOppositePosting(operation *protocol.Operation, own ledger.Posting) (ledger.Posting, bool) {
+func (s *queryService) findOppositePosting(operation *protocol.Operation, own ledger.Posting) (ledger.Posting, bool) {
 	if operation.Kind == protocol.KindAcceptance {
 		return ledger.Posting{Member: operation.Creditor, Account: operation.CreditAccount}, true
 	} else if operation.Kind.IsDecision() {

@@ -15,7 +15,7 @@ import (
 
 const declinePollInterval = 10 * time.Millisecond
 
-func (s *server) listApprovals(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) listApprovals(writer http.ResponseWriter, request *http.Request) error {
 	options, err := parseResponseOptions(request)
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func (s *server) listApprovals(writer http.ResponseWriter, request *http.Request
 	return nil
 }
 
-func (s *server) decideApproval(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) decideApproval(writer http.ResponseWriter, request *http.Request) error {
 	options, err := parseResponseOptions(request)
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func describeLateDecline(approval tokenstore.Approval, status string) error {
 		"the payment of approval %s was sent before the decline, which cannot stop it; its status is %s", approval.ID, status)
 }
 
-func (s *server) describeDeclineOfSentPayment(approval tokenstore.Approval, state outbox.State) error {
+func (s *submissionService) describeDeclineOfSentPayment(approval tokenstore.Approval, state outbox.State) error {
 	description, err := s.describeCurrentState(state, true)
 	if err != nil {
 		return describeLateDecline(approval, "not known at this node")
@@ -107,7 +107,7 @@ func (s *server) describeDeclineOfSentPayment(approval tokenstore.Approval, stat
 }
 
 // confirmDecline returns nil once no node of the member can pay under the approval declined, which concerns payment.
-func (s *server) confirmDecline(ctx context.Context, declined tokenstore.Approval, payment *protocol.Operation) error {
+func (s *submissionService) confirmDecline(ctx context.Context, declined tokenstore.Approval, payment *protocol.Operation) error {
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
 	switch state, isFinal := s.publishDecline(ctx, declined.ID, payment); {
@@ -121,7 +121,7 @@ func (s *server) confirmDecline(ctx context.Context, declined tokenstore.Approva
 
 // confirmDeclineWithPeers is confirmDecline without a final cancellation: for an offer, in a stall, without a payment key, and
 // before protocol version 4.
-func (s *server) confirmDeclineWithPeers(ctx context.Context, id protocol.Hash) error {
+func (s *submissionService) confirmDeclineWithPeers(ctx context.Context, id protocol.Hash) error {
 	approval, isConfirmed := s.Tokens.FindConfirmedDecline(id)
 	for ; !isConfirmed && ctx.Err() == nil; approval, isConfirmed = s.Tokens.FindConfirmedDecline(id) {
 		time.Sleep(declinePollInterval)
@@ -154,17 +154,19 @@ func (s *server) confirmDeclineWithPeers(ctx context.Context, id protocol.Hash) 
 
 // mayHaveUnrecordedUse reports whether approval.IsUsed may miss a use. A repeated offer recreates an approval that a
 // restored tokens directory lacks, and its counter leg can have been signed from MaxLifetimeMs before its expiry.
-func (s *server) mayHaveUnrecordedUse(approval tokenstore.Approval, operation *protocol.Operation) bool {
+func (s *submissionService) mayHaveUnrecordedUse(approval tokenstore.Approval, operation *protocol.Operation) bool {
 	earliestSigningTime := time.UnixMilli(operation.ExpiresAtMs - s.Network.Timing.MaxLifetimeMs)
 	return approval.IsUntracked || (s.isOffer(operation) && s.Tokens.MayLackUseSince(approval, earliestSigningTime))
 }
 
 // isOffer reports whether the operation of an approval is another member's exchange. That debtor can submit it until its expiry.
-func (s *server) isOffer(operation *protocol.Operation) bool { return operation.Member != s.Self }
+func (s *submissionService) isOffer(operation *protocol.Operation) bool {
+	return operation.Member != s.Self
+}
 
 // findApprovedState returns the state of the payment that approval concerns. Unless this node knows it as sent,
 // that is pending.
-func (s *server) findApprovedState(approval tokenstore.Approval) (_ outbox.State, isSent bool, _ error) {
+func (s *submissionService) findApprovedState(approval tokenstore.Approval) (_ outbox.State, isSent bool, _ error) {
 	operation, err := codec.Decode(approval.EncodedOperation, protocol.ReadOperation)
 	if err != nil {
 		return outbox.State{}, false, err
@@ -183,7 +185,7 @@ func (s *server) findApprovedState(approval tokenstore.Approval) (_ outbox.State
 	return outbox.State{Operation: &operation}, false, nil
 }
 
-func (s *server) describeApproval(approval tokenstore.Approval, omitMemo bool) (client.Approval, error) {
+func (s *submissionService) describeApproval(approval tokenstore.Approval, omitMemo bool) (client.Approval, error) {
 	state, isSent, err := s.findApprovedState(approval)
 	if err != nil {
 		return client.Approval{}, err

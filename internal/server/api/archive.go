@@ -11,7 +11,7 @@ import (
 )
 
 // checkRangeIsAvailable returns a PrunedError if a read of [first, end) would fail after its start.
-func (s *server) checkRangeIsAvailable(ctx context.Context, first, end uint64) error {
+func (s *queryService) checkRangeIsAvailable(ctx context.Context, first, end uint64) error {
 	if coverage := s.Store.GetCoverage(); s.Archive == nil || first >= coverage.FirstPosition {
 		return coverage.CheckRangeIsHeld(first, end)
 	}
@@ -19,7 +19,7 @@ func (s *server) checkRangeIsAvailable(ctx context.Context, first, end uint64) e
 }
 
 // fetchArchivedEntries returns the first entries of [first, end), which the store lacks, with the envelopes of the member's own where it has those.
-func (s *server) fetchArchivedEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
+func (s *queryService) fetchArchivedEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
 	entries, err := s.Archive.FetchEntries(ctx, first, end)
 	for index, entry := range entries {
 		if entry.Operation.LacksEnvelope() && entry.Operation.IsParty(s.Self) {
@@ -35,7 +35,7 @@ func (s *server) fetchArchivedEntries(ctx context.Context, first, end uint64) ([
 
 // proveArchivedLastEntry serves the receipt that ends an export, if the ledger has had no entry within the retention period. No decision
 // can follow that entry. The result is cause, the store's error, unless request names that entry and its position.
-func (s *server) proveArchivedLastEntry(request *http.Request, cause error) (receiptbuilder.Evidence, error) {
+func (s *queryService) proveArchivedLastEntry(request *http.Request, cause error) (receiptbuilder.Evidence, error) {
 	query := newQueryParser(request)
 	position := query.parseUint("position", 0, ^uint64(0))
 	key, err := s.parseOperationKey(request)
@@ -50,7 +50,7 @@ func (s *server) proveArchivedLastEntry(request *http.Request, cause error) (rec
 }
 
 // describeArchive returns nil until the node has polled its peers.
-func (s *server) describeArchive() *client.ArchiveStatus {
+func (s *queryService) describeArchive() *client.ArchiveStatus {
 	if s.Archive == nil {
 		return nil
 	}

@@ -95,7 +95,7 @@ func describeInvalidToken(token *tokenstore.Token) *client.Problem {
 	return newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "token %q is revoked", token.GetName())
 }
 
-func (s *server) logDenial(request *http.Request, token *tokenstore.Token, cause error) {
+func (s *submissionService) logDenial(request *http.Request, token *tokenstore.Token, cause error) {
 	limiter, _ := s.denialLogLimiters.LoadOrStore(token, rate.NewLimiter(maxDenialLogsPerSecond, maxDenialLogsPerSecond))
 	name, isLogged := "", limiter.(*rate.Limiter).Allow()
 	if token != nil {

@@ -56,7 +56,7 @@ func TestEveryRouteRequiresItsScope(t *testing.T) {
 		CaptureImage: func() (*backup.Image, error) { panic("a backup started") },
 	}
 	handler := NewHandler(config)
-	for _, route := range (&server{Config: config}).listRoutes() {
+	for _, route := range newServer(config, nil).listRoutes() {
 		if !strings.HasPrefix(route.path, "/v1") {
 			continue
 		}
@@ -82,7 +82,7 @@ func TestEveryRouteRequiresItsScope(t *testing.T) {
 }
 
 func TestRevocationEndsAnUpload(t *testing.T) {
-	s := &server{Config: Config{Network: newFixtureNetwork(), Store: openGenesisStore(t), Tokens: openTokenStore(t)}, budget: newBudget(nil, 1)}
+	s := newServer(Config{Network: newFixtureNetwork(), Store: openGenesisStore(t), Tokens: openTokenStore(t)}, newBudget(nil, 1))
 	token, createErr := s.Tokens.CreateToken(s.Tokens.FindToken("token"), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}}, nil, 0)
 	request, recorder := httptest.NewRequest(http.MethodPost, "/v1/transfers", strings.NewReader("{}")), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+token.Secret)
@@ -97,7 +97,7 @@ func TestRevocationEndsAnUpload(t *testing.T) {
 }
 
 func BenchmarkAuthorizeAndLog(b *testing.B) {
-	s := &server{Config: Config{Tokens: openTokenStore(b), Logger: slog.New(slog.NewTextHandler(io.Discard, nil))}}
+	s := newServer(Config{Tokens: openTokenStore(b), Logger: slog.New(slog.NewTextHandler(io.Discard, nil))}, nil)
 	request, operations := httptest.NewRequest(http.MethodPost, "/v1/transfers", nil), make([]protocol.Operation, 1)
 	request.Header.Set("Authorization", "Bearer token")
 	for b.Loop() {

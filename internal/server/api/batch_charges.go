@@ -33,7 +33,7 @@ func (c *chargeCounter) findCharge(payment *protocol.Operation, slot protocol.Sl
 }
 
 // beginBatchSubmission is beginSignedSubmission for a client-signed batch.
-func (s *server) beginBatchSubmission(request *http.Request, batch *protocol.Batch, options responseOptions, refusal error) outbox.SubmitOptions {
+func (s *submissionService) beginBatchSubmission(request *http.Request, batch *protocol.Batch, options responseOptions, refusal error) outbox.SubmitOptions {
 	credential := s.encodeCredential(getToken(request))
 	submitOptions := s.beginSignedSubmission(request, batch.Operations, options, refusal)
 	authorize := submitOptions.Authorize

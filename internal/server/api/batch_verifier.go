@@ -65,7 +65,7 @@ func (v *batchVerifier) verifyOpenGroup(network *protocol.Network) {
 }
 
 // verifyClientBatch delays only a request that waits for finality anyway.
-func (s *server) verifyClientBatch(batch *protocol.Batch, options responseOptions) error {
+func (s *submissionService) verifyClientBatch(batch *protocol.Batch, options responseOptions) error {
 	if options.waitTimeout == 0 {
 		return s.Network.Verify(batch)
 	}

@@ -48,7 +48,8 @@ func TestSmallSubmissionsOutrankLargeOnesAndHistory(t *testing.T) {
 
 // startLimitedServer serves a path /v1/wait that sends its header and then never ends.
 func startLimitedServer(t *testing.T, connectionLimit int) (address string) {
-	s := &server{budget: newBudget(nil, connectionLimit), problemCounter: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})}
+	s := newServer(Config{}, newBudget(nil, connectionLimit))
+	s.problemCounter = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})
 	s.Tokens = openTokenStore(t)
 	s.Network = protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
 	s.registerMonitoring()

@@ -30,7 +30,7 @@ type bulkRequest struct {
 
 // newHandler returns a handler that reads the whole body before it calls submit, so that a truncated or
 // malformed request consumes no ID.
-func (f bulkFormat[T]) newHandler(s *server, submit func(http.ResponseWriter, *http.Request, *bulkRequest) error) handlerFunc {
+func (f bulkFormat[T]) newHandler(s *submissionService, submit func(http.ResponseWriter, *http.Request, *bulkRequest) error) handlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		options, err := parseResponseOptions(request)
 		if err != nil {
@@ -45,11 +45,11 @@ func (f bulkFormat[T]) newHandler(s *server, submit func(http.ResponseWriter, *h
 	}
 }
 
-func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
-	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), server: s, ignoresFairShare: f.kind.IsDecision()}
+func (f bulkFormat[T]) readItems(s *submissionService, writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
+	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), service: s, ignoresFairShare: f.kind.IsDecision()}
 	defer body.permit.Release()
 	request.Body = body
-	builder := &transferBuilder{server: s, mayServeReleasedCommand: mayBeReleasedFileRequest(request)}
+	builder := &transferBuilder{service: s, mayServeReleasedCommand: mayBeReleasedFileRequest(request)}
 	err := decodeBulk(writer, request, f.arrayName, func(item *T, err error) {
 		var operation protocol.Operation
 		if err == nil {
@@ -64,7 +64,7 @@ func (f bulkFormat[T]) readItems(s *server, writer http.ResponseWriter, request 
 }
 
 // serveBulk responds with all results at once, in the order of the items.
-func (s *server) serveBulk(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
+func (s *submissionService) serveBulk(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
 	bulk.sealedMemos = nil // Only serveConcurrently uses them.
 	return s.writeResults(writer, request, s.submitBulk(request, bulk), bulk.options, bulk.readiness)
 }
@@ -92,7 +92,7 @@ func (b *bulkRequest) takeOperations() []protocol.Operation {
 }
 
 // submitBulk returns one result per item.
-func (s *server) submitBulk(request *http.Request, bulk *bulkRequest) []outbox.Result {
+func (s *submissionService) submitBulk(request *http.Request, bulk *bulkRequest) []outbox.Result {
 	operations := bulk.takeOperations()
 	options := s.beginSubmission(request, operations, bulk.options, bulk.readiness)
 	options.After = bulk.options.after
@@ -136,7 +136,7 @@ func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Res
 	return results
 }
 
-func (s *server) submitBatch(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) submitBatch(writer http.ResponseWriter, request *http.Request) error {
 	options, err := parseResponseOptions(request)
 	if err != nil {
 		return err
@@ -175,7 +175,7 @@ func checkUnusedExtensions(batch *protocol.Batch) error {
 
 // writeResults responds with one problem if every item was refused retryably, so that generic HTTP
 // clients back off.
-func (s *server) writeResults(writer http.ResponseWriter, request *http.Request, results []outbox.Result, options responseOptions, readiness readiness) error {
+func (s *submissionService) writeResults(writer http.ResponseWriter, request *http.Request, results []outbox.Result, options responseOptions, readiness readiness) error {
 	var refusal *client.Problem
 	refusedCount := 0
 	for index := range results {

@@ -13,7 +13,7 @@ import (
 
 var afterParameter = queryParameter{"after", huma.TypeString, "The ID of a pending or final operation of the member. The items execute after it."}
 
-func (s *server) listBulkRoutes() []route {
+func (s *submissionService) listBulkRoutes() []route {
 	transfers := bulkFormat[client.TransferRequest]{"transfers", protocol.KindTransfer, (*transferBuilder).buildTransfer}
 	// A decision does not wait for an original that the node lacks, because that would delay the other items.
 	acceptances := bulkFormat[client.AcceptanceRequest]{"acceptances", protocol.KindAcceptance, func(_ *transferBuilder, item *client.AcceptanceRequest) (protocol.Operation, error) {
@@ -27,7 +27,7 @@ func (s *server) listBulkRoutes() []route {
 }
 
 // listRoutes returns the bulk route and the concurrent route, whose IDs end in idSuffix.
-func (f bulkFormat[T]) listRoutes(s *server, idSuffix string, request any) []route {
+func (f bulkFormat[T]) listRoutes(s *submissionService, idSuffix string, request any) []route {
 	return []route{
 		{id: "submit" + idSuffix, method: http.MethodPost, path: "/v1/" + f.arrayName + "/bulk",
 			summary: "Submit up to 20,000 " + f.arrayName + ", which execute in their order",

@@ -9,12 +9,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
-func (s *server) cancelOperation(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) cancelOperation(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, s.buildCancellation)
 }
 
 // buildCancellation returns a cancellation without an attempt. The outbox adds the pending one.
-func (s *server) buildCancellation(body *client.CancellationRequest) (protocol.Operation, error) {
+func (s *submissionService) buildCancellation(body *client.CancellationRequest) (protocol.Operation, error) {
 	id, err := operationbuilder.ParseID(body.ID)
 	cancellation := *protocol.NewCancellation(protocol.OperationKey{Member: s.Self, ID: id}, 0)
 	return cancellation, cmp.Or(err, operationbuilder.CheckIDs(cancellation))

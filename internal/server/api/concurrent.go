@@ -11,7 +11,7 @@ var jsonLinesContentType = []string{"application/x-ndjson"}
 
 // serveConcurrently treats each item as a request of its own: the items have no order, and each
 // result is sent as soon as that request would have its response.
-func (s *server) serveConcurrently(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
+func (s *submissionService) serveConcurrently(writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
 	writer.Header().Set("X-Accel-Buffering", "no")
 	stream := newNegotiatedStream(writer, request, jsonLinesContentType)
 	defer stream.finishResponse()

@@ -12,7 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) signCounterLeg(writer http.ResponseWriter, request *http.Request) error {
 	var offer client.ExchangeOffer
 	if err := decodeBody(writer, request, maxOperationBodyBytes, &offer); err != nil {
 		return err
@@ -40,7 +40,7 @@ func (s *server) signCounterLeg(writer http.ResponseWriter, request *http.Reques
 
 // checkOfferExpiry refuses an exchange that the ledger could not tell from one that was agreed before the member's suspension.
 // That rule also needs every expiry to be within the maximum lifetime of a checkpoint that shows the member as active.
-func (s *server) checkOfferExpiry(exchange *protocol.Operation) error {
+func (s *submissionService) checkOfferExpiry(exchange *protocol.Operation) error {
 	head := s.Store.GetHead()
 	lifetimeMs := s.Network.Timing.MaxLifetimeMs
 	if excessMs := exchange.ExpiresAtMs - s.Network.GetSlotTimeMs(head.Checkpoint.Slot) - lifetimeMs; excessMs > 0 {
@@ -58,7 +58,7 @@ func (s *server) checkOfferExpiry(exchange *protocol.Operation) error {
 		time.UnixMilli(minExpiryMs).UTC().Format(time.RFC3339Nano)))
 }
 
-func (s *server) readAcceptedOffers(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) readAcceptedOffers(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	limit := query.parsePageSize()
 	cursor, err := hex.DecodeString(query.Get("cursor"))

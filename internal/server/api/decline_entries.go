@@ -15,7 +15,7 @@ import (
 
 // publishDecline submits the entry of the declined approval with id. It returns the final state of the payment's ID if that is known
 // within revocationTimeout. Otherwise the token stores of the member's nodes must confirm the decline.
-func (s *server) publishDecline(ctx context.Context, id protocol.Hash, payment *protocol.Operation) (_ outbox.State, isFinal bool) {
+func (s *submissionService) publishDecline(ctx context.Context, id protocol.Hash, payment *protocol.Operation) (_ outbox.State, isFinal bool) {
 	if !s.Store.GetHead().Configuration.IsVersion4() {
 		return outbox.State{}, false
 	}
@@ -34,13 +34,13 @@ func (s *server) publishDecline(ctx context.Context, id protocol.Hash, payment *
 	return result.State, result.Err == nil && result.Status.IsTerminal()
 }
 
-func (s *server) hasEqualContent(left, right *protocol.Operation) bool {
+func (s *submissionService) hasEqualContent(left, right *protocol.Operation) bool {
 	return bytes.Equal(s.encodeContent(left), s.encodeContent(right))
 }
 
 // listDeclineRefusals returns, by index in operations, the error of each declined payment whose ID is cancelled. Its repeat thus
 // gets the same refusal before and after the cancellation.
-func (s *server) listDeclineRefusals(spending *tokenstore.Spending, operations []protocol.Operation) map[int]error {
+func (s *submissionService) listDeclineRefusals(spending *tokenstore.Spending, operations []protocol.Operation) map[int]error {
 	refusals := spending.ListDeclines()
 	for index := range refusals {
 		if state, err := s.findState(operations[index].GetKey()); err != nil || state.Operation.Kind != protocol.KindCancellation {
@@ -51,10 +51,10 @@ func (s *server) listDeclineRefusals(spending *tokenstore.Spending, operations [
 }
 
 // checkOfferDecline returns an error if the ledger or the outbox has the decline of the offer with approvalID.
-func (s *server) checkOfferDecline(approvalID protocol.Hash) error {
+func (s *submissionService) checkOfferDecline(approvalID protocol.Hash) error {
 	id := tokenstore.ComputeDeclineID(approvalID)
 	isPending := s.isPendingRevocation(id)
-	entry, err := tokenLedger{s}.FindEntry(id)
+	entry, err := s.getTokenLedger().FindEntry(id)
 	if isPending || entry != nil {
 		return fmt.Errorf("%w: the offer of approval %s was declined", tokenstore.ErrApprovalDeclined, approvalID)
 	}

@@ -16,9 +16,9 @@ import (
 
 func TestDenialByAHandlerIsLoggedDespiteAFloodWithoutAToken(t *testing.T) {
 	var log bytes.Buffer
-	s := &server{budget: newBudget(nil, 1), Config: Config{
+	s := newServer(Config{
 		Network: newFixtureNetwork(), Store: openGenesisStore(t), Tokens: openTokenStore(t), Logger: slog.New(slog.NewTextHandler(&log, nil)),
-	}}
+	}, newBudget(nil, 1))
 	s.problemCounter = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})
 	s.registerMonitoring()
 	token, err := s.Tokens.CreateToken(s.Tokens.FindToken("token"), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeRead}}, nil, 0)

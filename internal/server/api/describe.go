@@ -18,12 +18,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
-func (s *server) getMemberName(member protocol.MemberIndex) string {
+func (s *queryService) getMemberName(member protocol.MemberIndex) string {
 	return s.Network.GetCurrentEpoch().GetMemberName(member)
 }
 
 // formatMoney shows minor units if the currency is not on the ledger.
-func (s *server) formatMoney(minorUnits uint64, code protocol.CurrencyCode) string {
+func (s *queryService) formatMoney(minorUnits uint64, code protocol.CurrencyCode) string {
 	return formatMoneyIn(s.Network.GetCurrentEpoch().Configuration, minorUnits, code)
 }
 
@@ -37,7 +37,7 @@ func formatMoneyIn(configuration *protocol.Configuration, minorUnits uint64, cod
 
 // selectConfiguration returns the configuration that describes state. A rejected or expired operation can name
 // a currency or member that only a later epoch has, so it keeps the configuration of its own epoch.
-func (s *server) selectConfiguration(state *outbox.State) *protocol.Configuration {
+func (s *queryService) selectConfiguration(state *outbox.State) *protocol.Configuration {
 	if state.Status == outbox.StatusRejected || state.Status == outbox.StatusExpired {
 		transitions := s.Store.GetTransitions()
 		number := sort.Search(len(transitions), func(index int) bool {
@@ -56,7 +56,7 @@ func (s *server) selectConfiguration(state *outbox.State) *protocol.Configuratio
 
 // openMemo returns no text for a memo of other members or an unreadable one. A client that signs its
 // own batches can encrypt any bytes, and JSON carries only UTF-8.
-func (s *server) openMemo(operation *protocol.Operation) (text string, isUnreadable bool, _ error) {
+func (s *queryService) openMemo(operation *protocol.Operation) (text string, isUnreadable bool, _ error) {
 	if len(operation.Memo) == 0 {
 		return "", false, nil
 	}
@@ -71,7 +71,7 @@ func (s *server) openMemo(operation *protocol.Operation) (text string, isUnreada
 	return text, errors.Is(err, memo.ErrUnreadable), nil
 }
 
-func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client.Checkpoint {
+func (s *queryService) describeCheckpoint(head statestore.Head, isCurrent bool) client.Checkpoint {
 	return client.Checkpoint{
 		LedgerSize: head.Checkpoint.LedgerSize,
 		LogRoot:    head.Checkpoint.LogRoot.String(),
@@ -85,7 +85,7 @@ func (s *server) describeCheckpoint(head statestore.Head, isCurrent bool) client
 }
 
 // describeEntry is describeState with the memo, which for an applied decision is that of its transfer.
-func (s *server) describeEntry(state outbox.State, omitMemo bool) (description client.Operation, err error) {
+func (s *queryService) describeEntry(state outbox.State, omitMemo bool) (description client.Operation, err error) {
 	if description = s.describeState(state); !omitMemo {
 		description.Memo, description.IsMemoUnreadable, err = s.openEntryMemo(state.Operation, state.Outcome)
 		description.Payment = iso20022.DecodeDetails(description.Memo)
@@ -93,7 +93,7 @@ func (s *server) describeEntry(state outbox.State, omitMemo bool) (description c
 	return description, err
 }
 
-func (s *server) describeState(state outbox.State) client.Operation {
+func (s *queryService) describeState(state outbox.State) client.Operation {
 	operation := state.Operation
 	description := client.Operation{
 		Type:      operation.Kind.String(),
@@ -134,7 +134,7 @@ func (s *server) describeState(state outbox.State) client.Operation {
 	return description
 }
 
-func (s *server) describeCounterLeg(payload []byte) *client.CounterLeg {
+func (s *queryService) describeCounterLeg(payload []byte) *client.CounterLeg {
 	return describeCounterLegIn(s.Network.GetCurrentEpoch().Configuration, payload)
 }
 

@@ -11,7 +11,7 @@ const updaterPageLength = 1024
 
 // mayHaveUpdated reports whether the chain block that ended the epoch has an update or a revocation of the named member.
 // It is true if that block is unreadable, as after a snapshot, so that a stolen key cannot invalidate its replacement.
-func (s *server) mayHaveUpdated(epochNumber uint32, memberName string) bool {
+func (s *governanceService) mayHaveUpdated(epochNumber uint32, memberName string) bool {
 	cached, _ := s.updatersByEpoch.Load(epochNumber)
 	memberNames, isCached := cached.([]string)
 	if !isCached {
@@ -25,7 +25,7 @@ func (s *server) mayHaveUpdated(epochNumber uint32, memberName string) bool {
 }
 
 // readUpdaters returns the members with an applied update or revocation in the chain block that ended the epoch.
-func (s *server) readUpdaters(epochNumber uint32) (memberNames []string, _ error) {
+func (s *governanceService) readUpdaters(epochNumber uint32) (memberNames []string, _ error) {
 	checkpoint := s.Store.GetTransitions()[epochNumber].Certificate.Checkpoint
 	for end := checkpoint.LedgerSize; end > 0; {
 		first := end - min(end, updaterPageLength)

@@ -19,46 +19,46 @@ import (
 // placeholderID stands for the absent ID of a transfer that is only checked.
 const placeholderID = "ffffffff-ffff-ffff-ffff-ffffffffffff"
 
-func (s *server) newDuplicateCheck() *duplicatecheck.Check {
+func (s *queryService) newDuplicateCheck() *duplicatecheck.Check {
 	return duplicatecheck.NewCheck(duplicatecheck.Index{Self: s.Self, Keyring: s.Keyring}, s.Network, s.Store)
 }
 
 // transferBuilder builds the transfers of one request, whose duplicate checks share a checkpoint.
 type transferBuilder struct {
-	server *server
-	check  *duplicatecheck.Check // Nil until a transfer needs it.
+	service *submissionService
+	check   *duplicatecheck.Check // Nil until a transfer needs it.
 	// mayServeReleasedCommand is the result of mayBeReleasedFileRequest.
 	mayServeReleasedCommand bool
 	// requestErr refuses the whole request, since a released file command repeats a refused item in a request of another form.
 	requestErr error
 }
 
-// buildTransfer is server.buildOperation, with the duplicate check that transfer asks for.
+// buildTransfer is submissionService.buildOperation, with the duplicate check that transfer asks for.
 func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (protocol.Operation, error) {
-	operation, err := b.server.buildPlaintextOperation(protocol.KindTransfer, operationbuilder.Fields(*transfer))
+	operation, err := b.service.buildPlaintextOperation(protocol.KindTransfer, operationbuilder.Fields(*transfer))
 	if err == nil && transfer.DuplicateCheck != nil {
 		return b.sealCheckedTransfer(operation, *transfer.DuplicateCheck)
 	} else if err == nil && b.mayServeReleasedCommand && mayBeReleasedRow(&operation) {
 		operation, err = b.sealCheckedTransfer(operation, client.DuplicateCheck{Origin: duplicatecheck.ReleasedCommandOrigin})
 		b.requestErr = cmp.Or(b.requestErr, err)
 		return operation, err
-	} else if err == nil && b.server.mayAdmitVersion3Expiry() {
+	} else if err == nil && b.service.mayAdmitVersion3Expiry() {
 		operation.SetVersion3Request(true, nil)
 	}
-	return b.server.sealMemo(operation, err)
+	return b.service.sealMemo(operation, err)
 }
 
 func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, options client.DuplicateCheck) (protocol.Operation, error) {
 	payment, err := b.checkTransfer(&operation, options)
 	if payment != nil {
-		err = newEqualPaymentProblem("the transfer %s; if it is a new payment, allow equal payments", b.server.describeEqualPayment(payment))
+		err = newEqualPaymentProblem("the transfer %s; if it is a new payment, allow equal payments", b.service.describeEqualPayment(payment))
 	}
-	return b.server.sealMemo(operation, b.server.refuseUnlessRepeat(&operation, err))
+	return b.service.sealMemo(operation, b.service.refuseUnlessRepeat(&operation, err))
 }
 
 func (b *transferBuilder) checkTransfer(operation *protocol.Operation, options client.DuplicateCheck) (*duplicatecheck.Payment, error) {
 	if b.check == nil {
-		b.check = b.server.newDuplicateCheck()
+		b.check = b.service.newDuplicateCheck()
 	}
 	payment, err := b.check.CheckTransfer(operation, options)
 	return payment, convertCheckError(err)
@@ -67,9 +67,9 @@ func (b *transferBuilder) checkTransfer(operation *protocol.Operation, options c
 // appendEqualPayment appends the payment because of which transfer, which has index in its request, would be refused.
 func (b *transferBuilder) appendEqualPayment(payments []client.EqualPayment, index int, transfer client.TransferRequest) ([]client.EqualPayment, error) {
 	transfer.ID, transfer.DuplicateCheck = cmp.Or(transfer.ID, placeholderID), cmp.Or(transfer.DuplicateCheck, &client.DuplicateCheck{})
-	operation, err := b.server.buildPlaintextOperation(protocol.KindTransfer, operationbuilder.Fields(transfer))
+	operation, err := b.service.buildPlaintextOperation(protocol.KindTransfer, operationbuilder.Fields(transfer))
 	if err != nil {
-		problem := *b.server.convertToProblem(b.server.getReadiness().replaceStaleError(err))
+		problem := *b.service.convertToProblem(b.service.getReadiness().replaceStaleError(err))
 		problem.Detail = fmt.Sprintf("transfers.%d: %s", index, problem.Detail)
 		return nil, &problem
 	}
@@ -77,13 +77,13 @@ func (b *transferBuilder) appendEqualPayment(payments []client.EqualPayment, ind
 	if payment == nil {
 		return payments, err
 	}
-	description := b.server.describeEqualPayment(payment)
+	description := b.service.describeEqualPayment(payment)
 	description.Index = index
 	return append(payments, description), nil
 }
 
 // checkReturn gives operation, whose memo is plaintext, its fingerprint, and fails if it may repeat an earlier return.
-func (s *server) checkReturn(operation *protocol.Operation, allowsEqual bool) error {
+func (s *submissionService) checkReturn(operation *protocol.Operation, allowsEqual bool) error {
 	payment, err := s.newDuplicateCheck().CheckReturn(operation, allowsEqual)
 	if payment != nil {
 		err = newEqualPaymentProblem("the transfer already has the return %s of %s, which was paid at %s, and one of the two has no RtrId; "+
@@ -94,7 +94,7 @@ func (s *server) checkReturn(operation *protocol.Operation, allowsEqual bool) er
 }
 
 // refuseUnlessRepeat returns refusal, unless the ID of operation is known. The outbox then responds with its state or a conflict.
-func (s *server) refuseUnlessRepeat(operation *protocol.Operation, refusal error) error {
+func (s *submissionService) refuseUnlessRepeat(operation *protocol.Operation, refusal error) error {
 	if refusal != nil {
 		if _, err := s.findState(operation.GetKey()); err == nil {
 			return nil
@@ -114,7 +114,7 @@ func newEqualPaymentProblem(format string, arguments ...any) *client.Problem {
 	return withReason("AM05", newProblem(http.StatusConflict, client.CodeEqualPayment, format, arguments...))
 }
 
-func (s *server) describeEqualPayment(payment *duplicatecheck.Payment) client.EqualPayment {
+func (s *submissionService) describeEqualPayment(payment *duplicatecheck.Payment) client.EqualPayment {
 	description := client.EqualPayment{
 		ID: payment.Operation.ID.String(), Status: client.StatusFinal, Position: payment.Position,
 		Time: s.Network.GetSlotTime(payment.Slot), HasOrigin: payment.HasOrigin, RetriedID: payment.RetriedID,
@@ -127,7 +127,7 @@ func (s *server) describeEqualPayment(payment *duplicatecheck.Payment) client.Eq
 
 // sumReturns returns the sum of the returns of transfer, which is final at position. Once the ledger has evicted that
 // sum, only the history of a party has it.
-func (s *server) sumReturns(transfer *protocol.Operation, position uint64) (uint64, error) {
+func (s *queryService) sumReturns(transfer *protocol.Operation, position uint64) (uint64, error) {
 	records := s.Store.GetHead().Records
 	if records.HasReturnedAmount(transfer.Creditor, position) || !memberhistory.IsParty(s.Self, transfer) {
 		return records.GetReturnedAmount(transfer.Creditor, position), nil
@@ -137,7 +137,7 @@ func (s *server) sumReturns(transfer *protocol.Operation, position uint64) (uint
 }
 
 // addEvictedTotal gives the proof of basis what a client needs to sign a return whose earlier total the ledger has evicted.
-func (s *server) addEvictedTotal(proof *client.OriginalProof, basis ledger.Entry) (err error) {
+func (s *submissionService) addEvictedTotal(proof *client.OriginalProof, basis ledger.Entry) (err error) {
 	original, originalErr := basis.Operation.GetOriginal(basis.Position)
 	head := s.Store.GetHead() // If the sum includes a later return, the ledger rejects the one that states it.
 	if originalErr == nil && original.Creditor == s.Self && head.Configuration.IsVersion4() && !head.Records.HasReturnedAmount(s.Self, original.Position) {
@@ -147,20 +147,20 @@ func (s *server) addEvictedTotal(proof *client.OriginalProof, basis ledger.Entry
 	return convertCheckError(err)
 }
 
-func (s *server) newEqualPaymentsRoute() route {
+func (s *submissionService) newEqualPaymentsRoute() route {
 	return route{id: "findEqualPayments", method: http.MethodPost, path: "/v1/transfers/equal", handle: s.findEqualPayments,
 		summary: "List the transfers that their duplicate check would refuse, and send none", request: client.BulkRequest{}, hasProtobufRequest: true, response: client.EqualPaymentList{}}
 }
 
 // findEqualPayments needs the scope submit, because it can confirm a guessed memo as a submission can.
-func (s *server) findEqualPayments(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) findEqualPayments(writer http.ResponseWriter, request *http.Request) error {
 	if _, err := s.checkSynced(); err != nil {
 		return err
 	}
-	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), server: s}
+	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), service: s}
 	defer body.permit.Release()
 	request.Body = body
-	builder, payments, index := transferBuilder{server: s}, []client.EqualPayment{}, 0
+	builder, payments, index := transferBuilder{service: s}, []client.EqualPayment{}, 0
 	var firstErr error
 	err := decodeBulk(writer, request, "transfers", func(transfer *client.TransferRequest, err error) {
 		if firstErr = cmp.Or(firstErr, err); firstErr == nil {
@@ -175,8 +175,8 @@ func (s *server) findEqualPayments(writer http.ResponseWriter, request *http.Req
 }
 
 // FindEqualPayments is that of client.Client.
-func (s *server) FindEqualPayments(ctx context.Context, transfers []client.TransferRequest) (payments []client.EqualPayment, _ error) {
-	builder := transferBuilder{server: s}
+func (s *submissionService) FindEqualPayments(ctx context.Context, transfers []client.TransferRequest) (payments []client.EqualPayment, _ error) {
+	builder := transferBuilder{service: s}
 	_, err := s.checkSynced()
 	for index := 0; index < len(transfers) && err == nil; index++ {
 		if ctx.Err() != nil {

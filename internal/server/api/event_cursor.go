@@ -14,7 +14,7 @@ import (
 const cursorWaitTimeout = 2 * time.Second
 
 // resolveCursor returns the start of a stream. field is the parameter or header that holds text.
-func (s *server) resolveCursor(ctx context.Context, field, text string) (memberevent.Cursor, error) {
+func (s *queryService) resolveCursor(ctx context.Context, field, text string) (memberevent.Cursor, error) {
 	ledgerID := memberevent.GetLedgerID(s.Network.GenesisHash)
 	if text == client.CursorLatest {
 		return s.getLatestCursor()
@@ -32,7 +32,7 @@ func (s *server) resolveCursor(ctx context.Context, field, text string) (membere
 }
 
 // getLatestCursor refuses an outdated checkpoint, after which old events would pass for new ones.
-func (s *server) getLatestCursor() (cursor memberevent.Cursor, _ error) {
+func (s *queryService) getLatestCursor() (cursor memberevent.Cursor, _ error) {
 	if status := s.Node.GetStatus(); status.State != client.NodeReady {
 		return cursor, describeUnreadiness(&status)
 	}
@@ -45,7 +45,7 @@ func (s *server) getLatestCursor() (cursor memberevent.Cursor, _ error) {
 }
 
 // waitForCursor refuses a position beyond the ledger, which would hide every entry before it.
-func (s *server) waitForCursor(ctx context.Context, field string, cursor memberevent.Cursor) error {
+func (s *queryService) waitForCursor(ctx context.Context, field string, cursor memberevent.Cursor) error {
 	ctx, cancel := context.WithTimeout(ctx, cursorWaitTimeout)
 	defer cancel()
 	for ctx.Err() == nil {

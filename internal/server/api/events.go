@@ -34,7 +34,7 @@ var eventContentType = []string{"text/event-stream"}
 // eventStream pulls from the store at its consumer's pace. The node holds no queue for it and never
 // waits for it.
 type eventStream struct {
-	*server
+	*queryService
 	output                      *responseStream
 	token                       *tokenstore.Token
 	member                      protocol.MemberIndex
@@ -51,9 +51,9 @@ type eventStream struct {
 	event client.Event
 }
 
-func (s *server) newEventStream(request *http.Request) (*eventStream, error) {
+func (s *queryService) newEventStream(request *http.Request) (*eventStream, error) {
 	query := newQueryParser(request)
-	stream := &eventStream{server: s, token: getToken(request), includeTentative: query.parseBool("include_tentative"), omitMemos: query.parseOmitMemos(request)}
+	stream := &eventStream{queryService: s, token: getToken(request), includeTentative: query.parseBool("include_tentative"), omitMemos: query.parseOmitMemos(request)}
 	member, err := s.findMember("member", cmp.Or(query.Get("member"), s.getMemberName(s.Self)))
 	if err := cmp.Or(query.err, err); err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func (e *eventStream) checkNextMemo() error {
 	return err
 }
 
-func (s *server) streamEvents(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) streamEvents(writer http.ResponseWriter, request *http.Request) error {
 	stream, err := s.newEventStream(request)
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 var errNoFence = errors.New("this node has signed no fence")
 
 // encodeCredential returns the credential for the operations of token, or nil if they carry none.
-func (s *server) encodeCredential(token *tokenstore.Token) []byte {
+func (s *revocationService) encodeCredential(token *tokenstore.Token) []byte {
 	if token.IsRoot() || !s.Store.GetHead().Configuration.IsVersion4() {
 		return nil
 	}
@@ -27,7 +27,7 @@ func (s *server) encodeCredential(token *tokenstore.Token) []byte {
 }
 
 // mayAdmitVersion3Expiry reports whether a new operation can have an expiry that protocol version 3 has admitted too.
-func (s *server) mayAdmitVersion3Expiry() bool {
+func (s *revocationService) mayAdmitVersion3Expiry() bool {
 	return s.Store.MayPredateVersion4(s.Store.GetHead().Checkpoint.Slot)
 }
 
@@ -38,7 +38,7 @@ func mayHoldUncheckedRows(request *http.Request) bool {
 
 // attributeOperations gives operations the credential of the request's token. With mayPredateVersion4, that has the form of protocol
 // version 3, which an exchange lacks. See journal/operations-across-the-activation.md.
-func (s *server) attributeOperations(request *http.Request, operations []protocol.Operation, mayPredateVersion4 bool) {
+func (s *revocationService) attributeOperations(request *http.Request, operations []protocol.Operation, mayPredateVersion4 bool) {
 	token := getToken(request)
 	if !mayPredateVersion4 {
 		addCredential(operations, s.encodeCredential(token))
@@ -72,14 +72,14 @@ func addCredential(operations []protocol.Operation, credential []byte) {
 }
 
 // canMemberFence is false while the payment key is revoked. That revocation has ended the operations of every token.
-func (s *server) canMemberFence() bool {
+func (s *revocationService) canMemberFence() bool {
 	configuration := s.Store.GetHead().Configuration
 	return configuration.IsVersion4() && configuration.GetMemberKeys(s.Self).Payment != protocol.PublicKey{} && !s.isRemoved()
 }
 
 // buildFence lowers the bound of credential to the ledger's size. The ID derives from the checkpoint, so the repeats of a
 // request during a stall share one pending fence.
-func (s *server) buildFence(credential protocol.Credential, expiresAtMs int64) protocol.Operation {
+func (s *revocationService) buildFence(credential protocol.Credential, expiresAtMs int64) protocol.Operation {
 	checkpoint := s.Store.GetHead().Checkpoint
 	credential.LedgerSize = min(credential.LedgerSize, checkpoint.LedgerSize)
 	return protocol.NewFence(s.Self, tokenstore.ComputeFenceID(credential, checkpoint.Block), credential, expiresAtMs)
@@ -87,7 +87,7 @@ func (s *server) buildFence(credential protocol.Credential, expiresAtMs int64) p
 
 // fenceName returns nil once the final ledger rejects the operations of every token with name that any node has created before
 // the call. The token revocations with revocationIDs accompany the fence. It can return errNoFence.
-func (s *server) fenceName(ctx context.Context, name string, revocationIDs []protocol.OperationID) error {
+func (s *revocationService) fenceName(ctx context.Context, name string, revocationIDs []protocol.OperationID) error {
 	if !s.canMemberFence() || (s.isOnlyNode() && !s.Tokens.HasNameWithScope(name, client.ScopeSubmit)) {
 		return errNoFence
 	}
@@ -120,7 +120,7 @@ func (s *server) fenceName(ctx context.Context, name string, revocationIDs []pro
 // checkVersion3OperationsEnded fails while a token with name can have requested, in protocol version 3, something that can still pay.
 // No fence ends a counter leg or an exchange of that version, or an operation that release 0.3.0 accepted: those have no
 // credential, and execution cannot tell them from those that a client signed. Only their expiry or a cutoff ends them.
-func (s *server) checkVersion3OperationsEnded(name string) error {
+func (s *revocationService) checkVersion3OperationsEnded(name string) error {
 	head, activation := s.Store.GetHead(), s.Store.GetLastVersion3Checkpoint()
 	activationMs := s.Network.GetSlotTimeMs(activation.Slot)
 	couldSubmit := func(token *tokenstore.Token) bool {
@@ -137,11 +137,11 @@ func (s *server) checkVersion3OperationsEnded(name string) error {
 }
 
 // republishFences submits the fences that the ledger lacks: after a stall or a lost outbox, or for a node without a payment key.
-func (s *server) republishFences(ctx context.Context) error {
+func (s *revocationService) republishFences(ctx context.Context) error {
 	if !s.canMemberFence() {
 		return nil
 	}
-	credentials := s.Tokens.ListUnfencedCredentials(tokenLedger{s})
+	credentials := s.Tokens.ListUnfencedCredentials(s.getTokenLedger())
 	var fences []protocol.Operation
 	for _, credential := range credentials[:min(len(credentials), maxRepublicationCount)] {
 		fences = append(fences, s.buildFence(credential, s.newRevocationExpiryMs()))
@@ -154,9 +154,9 @@ func (s *server) republishFences(ctx context.Context) error {
 
 // checkCredentialIsNew refuses a token with name if the ledger has had no entry since the creation of a revoked one. Both would
 // have the same credential, so the fence of the revoked token would end the new one.
-func (s *server) checkCredentialIsNew(ctx context.Context, name string) error {
+func (s *revocationService) checkCredentialIsNew(ctx context.Context, name string) error {
 	isUsed := func() bool {
-		return s.Tokens.HasRevokedCredential(protocol.NewCredential(name, tokenLedger{s}.GetSize()))
+		return s.Tokens.HasRevokedCredential(protocol.NewCredential(name, s.getTokenLedger().GetSize()))
 	}
 	if !s.canMemberFence() || !isUsed() {
 		return nil

@@ -13,7 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-func (s *server) listGovernanceRoutes() []route {
+func (s *governanceService) listGovernanceRoutes() []route {
 	return []route{
 		{id: "getGovernance", method: http.MethodGet, path: "/v1/governance", summary: "Get the configuration and the open proposals",
 			handle: s.getGovernance, response: client.Governance{}},
@@ -22,7 +22,7 @@ func (s *server) listGovernanceRoutes() []route {
 	}
 }
 
-func (s *server) getGovernance(writer http.ResponseWriter, _ *http.Request) error {
+func (s *governanceService) getGovernance(writer http.ResponseWriter, _ *http.Request) error {
 	isCurrent, err := s.checkSynced()
 	if err != nil {
 		return err
@@ -42,7 +42,7 @@ func (s *server) getGovernance(writer http.ResponseWriter, _ *http.Request) erro
 	return writeJSON(writer, http.StatusOK, &response)
 }
 
-func (s *server) describeProposal(proposal *governance.Proposal, head *ledger.Summary) client.Proposal {
+func (s *governanceService) describeProposal(proposal *governance.Proposal, head *ledger.Summary) client.Proposal {
 	current := head.Configuration
 	votes := proposal.CountVotes(current)
 	description := client.Proposal{
@@ -67,14 +67,14 @@ func (s *server) describeProposal(proposal *governance.Proposal, head *ledger.Su
 	return description
 }
 
-func (s *server) listMemberNames(members []protocol.MemberIndex) (names []string) {
+func (s *governanceService) listMemberNames(members []protocol.MemberIndex) (names []string) {
 	for _, member := range members {
 		names = append(names, s.getMemberName(member))
 	}
 	return names
 }
 
-func (s *server) getEpochs(writer http.ResponseWriter, _ *http.Request) error {
+func (s *governanceService) getEpochs(writer http.ResponseWriter, _ *http.Request) error {
 	if _, err := s.checkSynced(); err != nil {
 		return err
 	}

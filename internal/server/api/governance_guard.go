@@ -14,7 +14,7 @@ import (
 
 // tryGovernanceAction refuses a batch whose action the final state would reject, because an entry records
 // only that an action is invalid and not why, and one whose action the guards refuse.
-func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
+func (s *governanceService) tryGovernanceAction(batch *protocol.Batch) error {
 	var payloads [][]byte
 	for index := range batch.Operations {
 		if operation := &batch.Operations[index]; operation.Kind == protocol.KindGovernance {
@@ -45,7 +45,7 @@ func (s *server) tryGovernanceAction(batch *protocol.Batch) error {
 
 // guardAction judges the configuration that would result if payload enacted its change now. Every vote
 // and declaration of readiness is checked, since any can be the deciding one.
-func (s *server) guardAction(head *ledger.Summary, member protocol.MemberIndex, payload []byte) error {
+func (s *governanceService) guardAction(head *ledger.Summary, member protocol.MemberIndex, payload []byte) error {
 	current, proposals := head.Configuration, head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot))
 	action, err := governance.DecodeAction(payload, current.ProtocolVersion)
 	if err != nil {
@@ -86,7 +86,7 @@ func findProposal(proposals []governance.Proposal, change *governance.Change) *g
 
 // guardOpenProposal stands in for the rules of protocol version 3 if an earlier version opened proposal. It compares the
 // proposed keys only with those that were registered before that, so that a stolen key cannot invalidate its replacement.
-func (s *server) guardOpenProposal(current *protocol.Configuration, proposal *governance.Proposal, change *governance.Change) error {
+func (s *governanceService) guardOpenProposal(current *protocol.Configuration, proposal *governance.Proposal, change *governance.Change) error {
 	transitions := s.Store.GetTransitions()
 	number := sort.Search(int(current.Number), func(number int) bool {
 		return transitions[number].Certificate.Checkpoint.LedgerSize > proposal.Position
@@ -115,7 +115,7 @@ func (s *server) guardOpenProposal(current *protocol.Configuration, proposal *go
 }
 
 // guardInterference keeps member, whose key may be stolen, from voiding the others' votes for a proposal against it.
-func (s *server) guardInterference(current *protocol.Configuration, proposals []governance.Proposal, member protocol.MemberIndex, action governance.Action) error {
+func (s *governanceService) guardInterference(current *protocol.Configuration, proposals []governance.Proposal, member protocol.MemberIndex, action governance.Action) error {
 	name := current.Members[member].Name
 	for _, proposal := range proposals {
 		switch {
@@ -135,7 +135,7 @@ func (s *server) guardInterference(current *protocol.Configuration, proposals []
 }
 
 // guardPromotion refuses to make this node a signer while it could not vote.
-func (s *server) guardPromotion(current *protocol.Configuration, member protocol.MemberIndex, secondaryNumber int) error {
+func (s *governanceService) guardPromotion(current *protocol.Configuration, member protocol.MemberIndex, secondaryNumber int) error {
 	if secondaryNumber == 0 || !current.IsSigner(member) || s.DescribeGovernanceNode == nil {
 		return nil
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // countVoters returns the health without its proposals.
-func (s *server) countVoters(current *protocol.Configuration) (health client.GovernanceHealth) {
+func (s *governanceService) countVoters(current *protocol.Configuration) (health client.GovernanceHealth) {
 	for member := range protocol.MemberIndex(len(current.Members)) {
 		if !current.IsActive(member) {
 			continue
@@ -32,7 +32,7 @@ func (s *server) countVoters(current *protocol.Configuration) (health client.Gov
 	return health
 }
 
-func (s *server) describeGovernanceHealth() client.GovernanceHealth {
+func (s *governanceService) describeGovernanceHealth() client.GovernanceHealth {
 	head := s.Store.GetHead()
 	health := s.countVoters(head.Configuration)
 	for _, proposal := range head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot)) {

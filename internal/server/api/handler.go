@@ -8,14 +8,11 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/cpuscheduler"
@@ -23,26 +20,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
-
-type server struct {
-	Config
-	denialLogLimiters sync.Map // From *tokenstore.Token, which is nil for an unknown one, to *rate.Limiter.
-	updatersByEpoch   sync.Map // From an epoch's number to the result of readUpdaters.
-	*budget
-	pacing           httpserver.PacingPolicy
-	directory        atomic.Pointer[memberDirectory]
-	drain            drainState
-	batchVerifier    batchVerifier
-	outboxReferences outboxReferences
-	submissionLog    *submissionLog
-	barrier          *sharedBarrier
-	metricsGroup     singleflight.Group
-	problemCounter   *prometheus.CounterVec
-
-	responseCounter       *prometheus.CounterVec
-	verifiableMemoLimiter *rate.Limiter
-	charges               *chargeCounter
-}
 
 // handlerFunc either writes a response and returns nil, or writes nothing and returns an error.
 type handlerFunc func(writer http.ResponseWriter, request *http.Request) error
@@ -72,12 +49,9 @@ func NewHandler(config Config) *Handler {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Scheduler = cmp.Or(config.Scheduler, cpuscheduler.New(runtime.GOMAXPROCS(0)))
 	metrics := promauto.With(config.Registerer)
-	server := &server{
-		Config: config,
-		budget: newBudget(config.Registerer, httpserver.GetConnectionLimit(len(config.Network.GetCurrentEpoch().Members))),
-		problemCounter: metrics.NewCounterVec(prometheus.CounterOpts{
-			Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"}),
-	}
+	server := newServer(config, newBudget(config.Registerer, httpserver.GetConnectionLimit(len(config.Network.GetCurrentEpoch().Members))))
+	server.problemCounter = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "lindqvist_api_problems_total", Help: "Refused requests and items, by problem code."}, []string{"code"})
 	server.verifiableMemoLimiter = memo.NewVerifiableLimiter()
 	server.barrier = newSharedBarrier()
 	server.charges = &chargeCounter{Config: &server.Config}

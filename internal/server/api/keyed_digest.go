@@ -11,13 +11,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-func (s *server) newKeyedDigestRoute() route {
+func (s *queryService) newKeyedDigestRoute() route {
 	return route{id: "getKeyedDigest", method: http.MethodGet, path: "/v1/keyed-digest", summary: "Key a digest of private data for a public label",
 		handle: s.getKeyedDigest, requiredParameter: "digest", parameters: []queryParameter{{"digest", huma.TypeString, "64 hexadecimal digits."}}, response: client.KeyedDigest{}}
 }
 
 // getKeyedDigest can confirm a guessed memo, as the repeat of a submission can.
-func (s *server) getKeyedDigest(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) getKeyedDigest(writer http.ResponseWriter, request *http.Request) error {
 	if err := checkMemoScope(request, "without the scope submit, a keyed digest"); err != nil && !getToken(request).HasScope(client.ScopeSubmit) {
 		return err
 	}
@@ -29,7 +29,7 @@ func (s *server) getKeyedDigest(writer http.ResponseWriter, request *http.Reques
 }
 
 // computeMemoDigest returns the Operation.MemoDigest of operation, which is "" unless it has a memo of the node's member.
-func (s *server) computeMemoDigest(ctx context.Context, operation *protocol.Operation) (digest string, isUnreadable bool) {
+func (s *queryService) computeMemoDigest(ctx context.Context, operation *protocol.Operation) (digest string, isUnreadable bool) {
 	if operation.Member != s.Self || len(operation.Memo) == 0 {
 		return "", false
 	}
@@ -42,7 +42,7 @@ func (s *server) computeMemoDigest(ctx context.Context, operation *protocol.Oper
 }
 
 // ComputeKeyedDigest is that of client.Client.
-func (s *server) ComputeKeyedDigest(_ context.Context, text string) (string, error) {
+func (s *queryService) ComputeKeyedDigest(_ context.Context, text string) (string, error) {
 	var digest protocol.Hash
 	if err := digest.UnmarshalText([]byte(text)); err != nil {
 		return "", newFieldProblem(http.StatusUnprocessableEntity, "digest", "%.70q is not 64 hexadecimal digits", text)

@@ -12,7 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-func (s *server) filterKnownIDs(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) filterKnownIDs(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	includesOperations := query.parseBool("include_operations")
 	if query.err != nil {
@@ -35,7 +35,7 @@ func (s *server) filterKnownIDs(writer http.ResponseWriter, request *http.Reques
 }
 
 // findKnownIDs also returns the states of those IDs that have one.
-func (s *server) findKnownIDs(ids []string) (known client.IDList, states []outbox.State, _ error) {
+func (s *queryService) findKnownIDs(ids []string) (known client.IDList, states []outbox.State, _ error) {
 	if len(ids) > client.MaxIDListLength {
 		return known, nil, newFieldProblem(http.StatusUnprocessableEntity, "ids", "length %d exceeds the maximum %d", len(ids), client.MaxIDListLength)
 	}
@@ -57,7 +57,7 @@ func (s *server) findKnownIDs(ids []string) (known client.IDList, states []outbo
 }
 
 // describeKnownStates omits a state whose description fails, so that its own look-up reports the error.
-func (s *server) describeKnownStates(ctx context.Context, states []outbox.State, mayReadMemos bool) []client.Operation {
+func (s *queryService) describeKnownStates(ctx context.Context, states []outbox.State, mayReadMemos bool) []client.Operation {
 	operations := make([]client.Operation, 0, len(states))
 	for _, state := range states {
 		operation, err := s.describeCurrentState(state, true)

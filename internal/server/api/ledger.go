@@ -18,7 +18,7 @@ const readChunkSize = 1000
 var binaryContentType = []string{"application/octet-stream"}
 
 // readLedger responds in every state, because a final prefix is never wrong.
-func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) readLedger(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	from, limit := query.parseUint("from", 0, math.MaxInt64), query.parsePageSize()
 	omitMemos, includeEncoding := query.parseOmitMemos(request), query.parseBool("include_encoding")
@@ -73,7 +73,7 @@ func (s *server) readLedger(writer http.ResponseWriter, request *http.Request) e
 
 // streamEntries calls appendEntry for the positions from up to, and excluding, end. While it waits for the client,
 // it holds at most one page of the archive. An error after the first write goes to stream instead of the caller.
-func (s *server) streamEntries(ctx context.Context, stream *responseStream, from, end uint64, appendEntry func(ledger.Entry) error) error {
+func (s *queryService) streamEntries(ctx context.Context, stream *responseStream, from, end uint64, appendEntry func(ledger.Entry) error) error {
 	var archived []ledger.Entry
 	for position := from; position < end && stream.err == nil; {
 		isFirstStep, isPruned := position == from, false
@@ -107,7 +107,7 @@ func (s *server) streamEntries(ctx context.Context, stream *responseStream, from
 	return nil
 }
 
-func (s *server) getConsistencyProof(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) getConsistencyProof(writer http.ResponseWriter, request *http.Request) error {
 	isCurrent, head := s.isCurrent(), s.Store.GetHead()
 	query := newQueryParser(request)
 	proof := client.ConsistencyProof{NewSize: query.parseUint("new_size", head.Checkpoint.LedgerSize, math.MaxInt64), Checkpoint: s.describeCheckpoint(head, isCurrent)}

@@ -23,7 +23,7 @@ const originalWaitTimeout = time.Second
 // auditPathWaitTimeout exceeds the duration of one NodeView.FetchAuditPath whose peers are silent.
 const auditPathWaitTimeout = 8 * time.Second
 
-func (s *server) listAcceptanceRoutes() []route {
+func (s *submissionService) listAcceptanceRoutes() []route {
 	newRoute := func(id, path, summary string, handle handlerFunc, request any) route {
 		return newSubmissionRoute(id, path, summary, handle, request, client.Operation{})
 	}
@@ -42,31 +42,31 @@ func (s *server) listAcceptanceRoutes() []route {
 	}
 }
 
-func (s *server) setAccountPolicy(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) setAccountPolicy(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.AccountPolicyRequest) (protocol.Operation, error) {
 		return operationbuilder.BuildPolicy(s.Network.Timing, s.Self, operationbuilder.PolicyFields(*body))
 	})
 }
 
-func (s *server) acceptTransfer(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) acceptTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.AcceptanceRequest) (protocol.Operation, error) {
 		return s.buildLinked(s.newWaitingFinder(request.Context(), protocol.KindAcceptance), protocol.KindAcceptance, operationbuilder.AcceptanceFields(*body).ConvertFields())
 	})
 }
 
-func (s *server) refuseTransfer(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) refuseTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.RefusalRequest) (protocol.Operation, error) {
 		return s.buildLinked(s.newWaitingFinder(request.Context(), protocol.KindRefusal), protocol.KindRefusal, operationbuilder.RefusalFields(*body).ConvertFields())
 	})
 }
 
-func (s *server) returnTransfer(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) returnTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.ReturnRequest) (protocol.Operation, error) {
 		return s.buildLinked(s.newWaitingFinder(request.Context(), protocol.KindReturn), protocol.KindReturn, operationbuilder.LinkedFields(*body))
 	})
 }
 
-func (s *server) recallTransfer(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) recallTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.RecallRequest) (protocol.Operation, error) {
 		return s.buildLinked(s.newWaitingFinder(request.Context(), protocol.KindRecall), protocol.KindRecall, operationbuilder.RecallFields(*body).ConvertFields(s.getMemberName(s.Self)))
 	})
@@ -76,7 +76,7 @@ func (s *server) recallTransfer(writer http.ResponseWriter, request *http.Reques
 type stateFinder func(protocol.OperationKey) (outbox.State, error)
 
 // newWaitingFinder returns a finder that waits while a later checkpoint can give an operation of kind its basis.
-func (s *server) newWaitingFinder(ctx context.Context, kind protocol.OperationKind) stateFinder {
+func (s *submissionService) newWaitingFinder(ctx context.Context, kind protocol.OperationKind) stateFinder {
 	return func(key protocol.OperationKey) (outbox.State, error) {
 		options := responseOptions{waitDeadline: time.Now().Add(originalWaitTimeout)}
 		state, err := s.waitForState(ctx, key, originalWaitTimeout)
@@ -99,7 +99,7 @@ func admitsLaterAttempt(state outbox.State) bool {
 }
 
 // buildLinked returns an acceptance, refusal, return or recall of this node's member, with its memo encrypted.
-func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKind, fields operationbuilder.LinkedFields) (operation protocol.Operation, err error) {
+func (s *submissionService) buildLinked(findOriginal stateFinder, kind protocol.OperationKind, fields operationbuilder.LinkedFields) (operation protocol.Operation, err error) {
 	fields.OriginalDebtor, err = s.resolveName("original_debtor", fields.OriginalDebtor)
 	if err != nil {
 		return operation, err
@@ -123,7 +123,7 @@ func (s *server) buildLinked(findOriginal stateFinder, kind protocol.OperationKi
 }
 
 // preferOpenReservation returns a finder of the transfer that awaits a decision, even if its ID was used before the duplicate window.
-func (s *server) preferOpenReservation(findOriginal stateFinder) stateFinder {
+func (s *submissionService) preferOpenReservation(findOriginal stateFinder) stateFinder {
 	return func(key protocol.OperationKey) (outbox.State, error) {
 		reservation, isOpen := s.Store.GetHead().Records.FindReservation(key)
 		if !isOpen {
@@ -139,7 +139,7 @@ func (s *server) preferOpenReservation(findOriginal stateFinder) stateFinder {
 
 // buildWithoutBasis returns the repeat of a known operation whose original, with key, is missing because of pruned.
 // Any other request gets a 410 that says nothing about its own ID.
-func (s *server) buildWithoutBasis(kind protocol.OperationKind, key protocol.OperationKey, fields operationbuilder.LinkedFields, pruned error) (protocol.Operation, error) {
+func (s *submissionService) buildWithoutBasis(kind protocol.OperationKind, key protocol.OperationKey, fields operationbuilder.LinkedFields, pruned error) (protocol.Operation, error) {
 	id, _ := operationbuilder.ParseID(fields.ID) // ParseOriginalKey has checked it.
 	if stored, err := s.findState(protocol.OperationKey{Member: s.Self, ID: id}); err == nil && stored.Operation.Kind == kind {
 		link, err := stored.Operation.DecodeLink()
@@ -154,7 +154,7 @@ func (s *server) buildWithoutBasis(kind protocol.OperationKind, key protocol.Ope
 }
 
 // buildFromBasis is buildLinked for the original with key, with the plaintext memo.
-func (s *server) buildFromBasis(findOriginal stateFinder, kind protocol.OperationKind, key protocol.OperationKey, fields operationbuilder.LinkedFields) (operation protocol.Operation, _ error) {
+func (s *submissionService) buildFromBasis(findOriginal stateFinder, kind protocol.OperationKind, key protocol.OperationKey, fields operationbuilder.LinkedFields) (operation protocol.Operation, _ error) {
 	entry, err := s.findBasis(findOriginal, key)
 	if err != nil {
 		return operation, err
@@ -183,7 +183,7 @@ func (s *server) buildFromBasis(findOriginal stateFinder, kind protocol.Operatio
 }
 
 // proveInHead is Store.ProveInHead, except that it asks peers for the Merkle nodes that the node lacks for an own entry.
-func (s *server) proveInHead(entry ledger.Entry) (*protocol.EntryProof, error) {
+func (s *submissionService) proveInHead(entry ledger.Entry) (*protocol.EntryProof, error) {
 	proof, err := s.Store.ProveInHead(entry)
 	if !statestore.IsPruned(err) || !memberhistory.IsParty(s.Self, entry.Operation) {
 		return proof, err
@@ -200,7 +200,7 @@ func (s *server) proveInHead(entry ledger.Entry) (*protocol.EntryProof, error) {
 
 // findBasis returns the entry on which an operation that names key builds: the acceptance of an accepted
 // transfer, and otherwise the entry of key. Its outcome is applied or reserved.
-func (s *server) findBasis(findOriginal stateFinder, key protocol.OperationKey) (ledger.Entry, error) {
+func (s *submissionService) findBasis(findOriginal stateFinder, key protocol.OperationKey) (ledger.Entry, error) {
 	state, err := findOriginal(key)
 	entry := convertToEntry(state)
 	switch {
@@ -227,7 +227,7 @@ func newOriginalProblem(key protocol.OperationKey, predicate string, isRetryable
 	return withReason("NOOR", problem)
 }
 
-func (s *server) getOriginalProof(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) getOriginalProof(writer http.ResponseWriter, request *http.Request) error {
 	key, err := s.parseOperationKey(request)
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ type idStates map[protocol.OperationKey]outbox.State
 // resolveRow returns the row of a listing or search for entry, which is one of the member's history. An unpaid entry
 // before protocol version 4 has none if another attempt followed it. For another member's ID, only the attempts in the
 // member's history count, because a node need not hold the others.
-func (s *server) resolveRow(entry ledger.Entry, cache idStates) (row outbox.State, hasRow bool, err error) {
+func (s *queryService) resolveRow(entry ledger.Entry, cache idStates) (row outbox.State, hasRow bool, err error) {
 	row = outbox.NewEventState(entry)
 	key := row.Operation.GetKey()
 	if s.mayBePaid(row) {
@@ -51,7 +51,7 @@ func (s *server) resolveRow(entry ledger.Entry, cache idStates) (row outbox.Stat
 
 // findStateAtRemoval returns the last attempt of key that has an entry or an expiry marker. At a removed member it replaces
 // a look-up that fails with outbox.ErrNotCurrent: that ledger never becomes current, and no later attempt can pay the member.
-func (s *server) findStateAtRemoval(key protocol.OperationKey) (state outbox.State, isFound bool, _ error) {
+func (s *queryService) findStateAtRemoval(key protocol.OperationKey) (state outbox.State, isFound bool, _ error) {
 	resolution, err := s.Store.ResolveID(key)
 	state = outbox.DecideState(&resolution)
 	return state, err == nil && state.Operation != nil, err
@@ -63,17 +63,17 @@ func isHistoryPruned(lookupErr error) bool {
 	return statestore.IsPruned(lookupErr) || (problem != nil && problem.Code == client.CodeHistoryPruned)
 }
 
-func (s *server) hasGapAfter(position uint64) bool {
+func (s *queryService) hasGapAfter(position uint64) bool {
 	return slices.ContainsFunc(s.Store.GetCoverage().Gaps, func(gap statestore.Gap) bool { return gap.EndPosition > position })
 }
 
-func (s *server) isRemoved() bool {
+func (s *queryService) isRemoved() bool {
 	members := s.Store.GetHead().Configuration.Members
 	return int(s.Self) < len(members) && members[s.Self].State == protocol.MemberRemoved
 }
 
 // isOwnOutcomeUndetermined reports whether lookupErr hides the outcome of an ID whose debtor or known creditor is the member.
-func (s *server) isOwnOutcomeUndetermined(key protocol.OperationKey, lookupErr error) bool {
+func (s *queryService) isOwnOutcomeUndetermined(key protocol.OperationKey, lookupErr error) bool {
 	if !errors.Is(lookupErr, outbox.ErrUndetermined) || (key.Member != s.Self && s.isRemoved()) {
 		return false
 	}

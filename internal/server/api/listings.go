@@ -21,7 +21,7 @@ import (
 // every character of a name, so the whole cursor sorts between that account and the next.
 const positionCursorSeparator = ","
 
-func (s *server) listListingRoutes() []route {
+func (s *queryService) listListingRoutes() []route {
 	newRoute := func(id, path, summary string, handle handlerFunc, response any, parameters ...queryParameter) route {
 		parameters = append(parameters, queryParameter{"cursor", huma.TypeString, "The next_cursor of the previous page."}, limitParameter)
 		return route{id: id, method: http.MethodGet, path: path, summary: summary, handle: handle, class: classHistory, response: response, parameters: parameters}
@@ -40,7 +40,7 @@ func (s *server) listListingRoutes() []route {
 }
 
 // writePage responds with the result of buildPage, which has up to limit rows, within the budget of history reads.
-func (s *server) writePage(writer http.ResponseWriter, request *http.Request, limit int, buildPage func(isCurrent bool) (any, error)) error {
+func (s *queryService) writePage(writer http.ResponseWriter, request *http.Request, limit int, buildPage func(isCurrent bool) (any, error)) error {
 	isCurrent, err := s.checkSynced()
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func findTentativeBalance(chain []*ledger.Diff, final ledger.AccountChange) uint
 }
 
 // readAccountPage also returns the accounts of the page in minor units, and their head.
-func (s *server) readAccountPage(cursor string, limit int, isCurrent bool) (client.AccountPage, []ledger.AccountChange, statestore.Head, error) {
+func (s *queryService) readAccountPage(cursor string, limit int, isCurrent bool) (client.AccountPage, []ledger.AccountChange, statestore.Head, error) {
 	chain := s.Node.GetTentativeChain()
 	accounts, head, err := s.Store.ListAccounts(cursor, limit+1)
 	if err != nil {
@@ -96,7 +96,7 @@ func (s *server) readAccountPage(cursor string, limit int, isCurrent bool) (clie
 	return page, accounts, head, nil
 }
 
-func (s *server) listAccounts(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) listAccounts(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	limit := query.parsePageSize()
 	if query.err != nil {
@@ -108,7 +108,7 @@ func (s *server) listAccounts(writer http.ResponseWriter, request *http.Request)
 	})
 }
 
-func (s *server) listPositions(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) listPositions(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	limit, from := query.parsePageSize(), query.parseTime("from")
 	_, dayText, hasDay := strings.Cut(query.Get("cursor"), positionCursorSeparator)
@@ -149,7 +149,7 @@ func (s *server) listPositions(writer http.ResponseWriter, request *http.Request
 	})
 }
 
-func (s *server) formatChange(openingBalance uint64, account ledger.Account) string {
+func (s *queryService) formatChange(openingBalance uint64, account ledger.Account) string {
 	if account.Balance < openingBalance {
 		return "-" + s.formatMoney(openingBalance-account.Balance, account.Currency)
 	}

@@ -20,7 +20,7 @@ var errWaitEnded = errors.New("the timeout passed before the earlier transaction
 
 // localNode implements paymentfile.Node for one request. Its submissions have the limits of the request's token.
 type localNode struct {
-	*server
+	*submissionService
 	request *http.Request
 	// deadline ends every wait.
 	deadline          time.Time
@@ -93,7 +93,7 @@ func (n *localNode) SearchTransfers(ctx context.Context, query client.SearchQuer
 }
 
 func (n *localNode) SubmitTransfers(ctx context.Context, transfers []client.TransferRequest, options client.Options) ([]client.Result, error) {
-	builder := transferBuilder{server: n.server}
+	builder := transferBuilder{service: n.submissionService}
 	return n.submitItems(ctx, len(transfers), options, func(index int) (protocol.Operation, error) {
 		return builder.buildTransfer(&transfers[index])
 	})

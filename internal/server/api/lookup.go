@@ -17,12 +17,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
-func (s *server) parseOperationKey(request *http.Request) (protocol.OperationKey, error) {
+func (s *queryService) parseOperationKey(request *http.Request) (protocol.OperationKey, error) {
 	return s.findOperationKey(request.PathValue("debtor"), request.PathValue("id"))
 }
 
 // findOperationKey also takes a BIC or clearing ID as debtor, and a ClrSysRef as id.
-func (s *server) findOperationKey(debtor, id string) (key protocol.OperationKey, err error) {
+func (s *queryService) findOperationKey(debtor, id string) (key protocol.OperationKey, err error) {
 	if parsed, isID := parseIDReference(id); isID {
 		key.ID = parsed
 	} else {
@@ -36,7 +36,7 @@ func (s *server) findOperationKey(debtor, id string) (key protocol.OperationKey,
 
 // findState reads the node's state and head before it searches, so that a 404 is true of the
 // checkpoint that it names.
-func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
+func (s *queryService) findState(key protocol.OperationKey) (outbox.State, error) {
 	if key.Member == s.Self {
 		if err := s.checkPredecessorID(key); err != nil {
 			return outbox.State{}, err
@@ -69,7 +69,7 @@ func (s *server) findState(key protocol.OperationKey) (outbox.State, error) {
 }
 
 // describeAbsence returns the 404 problem with checkpoint, or a 410 unless pruned, the reason why key is unknown, is nil.
-func (s *server) describeAbsence(key protocol.OperationKey, problem *client.Problem, pruned error, checkpoint client.Checkpoint) *client.Problem {
+func (s *queryService) describeAbsence(key protocol.OperationKey, problem *client.Problem, pruned error, checkpoint client.Checkpoint) *client.Problem {
 	if pruned != nil {
 		problem = s.convertToProblem(pruned)
 		problem.Detail = fmt.Sprintf("operation %s of %s has not arrived or is pruned; %s", key.ID, s.getMemberName(key.Member), problem.Detail)
@@ -79,7 +79,7 @@ func (s *server) describeAbsence(key protocol.OperationKey, problem *client.Prob
 }
 
 // lookUpOperation returns the state of the operation in the request's path, after the requested wait.
-func (s *server) lookUpOperation(request *http.Request) (state outbox.State, options responseOptions, err error) {
+func (s *queryService) lookUpOperation(request *http.Request) (state outbox.State, options responseOptions, err error) {
 	if options, err = parseResponseOptions(request); err != nil {
 		return state, options, err
 	}
@@ -91,7 +91,7 @@ func (s *server) lookUpOperation(request *http.Request) (state outbox.State, opt
 }
 
 // waitForState is findState, after the attempt of key has ended or timeout has passed.
-func (s *server) waitForState(ctx context.Context, key protocol.OperationKey, timeout time.Duration) (outbox.State, error) {
+func (s *queryService) waitForState(ctx context.Context, key protocol.OperationKey, timeout time.Duration) (outbox.State, error) {
 	if state, err := s.findState(key); timeout == 0 || !s.canWait() || (err == nil && state.Status.IsTerminal()) {
 		return state, err
 	}
@@ -103,7 +103,7 @@ func (s *server) waitForState(ctx context.Context, key protocol.OperationKey, ti
 	return s.findState(key)
 }
 
-func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) getTransfer(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	isMessage := query.parseFormat(iso20022.TypeTransfer) != ""
 	if query.err != nil {
@@ -132,7 +132,7 @@ func (s *server) getTransfer(writer http.ResponseWriter, request *http.Request) 
 }
 
 // lookUpEntry is lookUpOperation, unless the request selects one of the ID's entries by its position.
-func (s *server) lookUpEntry(request *http.Request) (outbox.State, responseOptions, error) {
+func (s *queryService) lookUpEntry(request *http.Request) (outbox.State, responseOptions, error) {
 	query := newQueryParser(request)
 	position := query.parseUint("position", 0, protocol.MaxPosition)
 	key, keyErr := s.parseOperationKey(request)
@@ -166,7 +166,7 @@ func (s *server) lookUpEntry(request *http.Request) (outbox.State, responseOptio
 }
 
 // proveRequestedEntry returns the evidence for a receipt, without the epochs' transitions.
-func (s *server) proveRequestedEntry(request *http.Request) (evidence receiptbuilder.Evidence, _ responseOptions, _ error) {
+func (s *queryService) proveRequestedEntry(request *http.Request) (evidence receiptbuilder.Evidence, _ responseOptions, _ error) {
 	state, options, err := s.lookUpEntry(request)
 	if statestore.IsPruned(err) {
 		evidence, err = s.proveArchivedLastEntry(request, err)
@@ -184,7 +184,7 @@ func (s *server) proveRequestedEntry(request *http.Request) (evidence receiptbui
 	return evidence, options, err
 }
 
-func (s *server) getReceipt(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) getReceipt(writer http.ResponseWriter, request *http.Request) error {
 	evidence, options, err := s.proveRequestedEntry(request)
 	if err != nil {
 		return err

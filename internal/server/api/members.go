@@ -15,7 +15,7 @@ type memberDirectory struct {
 }
 
 // resolveIdentifier returns the name of the one member that has identifier, or identifier if none has.
-func (s *server) resolveIdentifier(field, identifier string) (string, error) {
+func (s *queryService) resolveIdentifier(field, identifier string) (string, error) {
 	epoch, directory := s.Network.GetCurrentEpoch(), s.directory.Load()
 	if directory == nil || directory.epoch != epoch {
 		var members []client.Member
@@ -35,7 +35,7 @@ func (s *server) resolveIdentifier(field, identifier string) (string, error) {
 }
 
 // resolveName is resolveIdentifier, except that a name always means its member. Only a creditor needs the stricter rule.
-func (s *server) resolveName(field, identifier string) (string, error) {
+func (s *queryService) resolveName(field, identifier string) (string, error) {
 	if _, isName := s.Network.GetCurrentEpoch().FindMember(identifier); isName {
 		return identifier, nil
 	}
@@ -43,7 +43,7 @@ func (s *server) resolveName(field, identifier string) (string, error) {
 }
 
 // findMember takes a name, BIC or clearing ID. It returns 404 for an unknown one, unless the node may not know the member yet.
-func (s *server) findMember(field, identifier string) (protocol.MemberIndex, error) {
+func (s *queryService) findMember(field, identifier string) (protocol.MemberIndex, error) {
 	isCurrent, syncErr := s.checkSynced()
 	name, err := s.resolveName(field, identifier)
 	if member, isMember := s.Network.GetCurrentEpoch().FindMember(name); isMember || err != nil {

@@ -31,7 +31,7 @@ var flagReplacer = strings.NewReplacer("--reference", "?reference", "--cancel", 
 	"--retry-rejected", "?retry_rejected=true", "--ignore-settlement-date", "?ignore_settlement_date=true",
 	"--allow-equal-payments", "?allow_equal_payments=true", ":\n ", ":", "\n ", ";")
 
-func (s *server) listMessageRoutes() []route {
+func (s *submissionService) listMessageRoutes() []route {
 	return []route{
 		{id: "submitMessage", method: http.MethodPost, path: "/v1/iso20022", summary: "Submit a pacs.008, pacs.004 or camt.056, and get a pacs.002",
 			handle: s.submitMessage, scope: client.ScopeSubmit, otherMediaTypes: xmlContentType, parameters: append([]queryParameter{
@@ -82,7 +82,7 @@ func readMessage(writer http.ResponseWriter, request *http.Request) ([]byte, err
 }
 
 // submitMessage runs the plan of transfer --file in this process, so a message has the same IDs either way.
-func (s *server) submitMessage(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) submitMessage(writer http.ResponseWriter, request *http.Request) error {
 	waitOptions, waitErr := parseResponseOptions(request)
 	options, err := parseMessageOptions(request)
 	if err = cmp.Or(waitErr, err); err != nil {
@@ -94,7 +94,7 @@ func (s *server) submitMessage(writer http.ResponseWriter, request *http.Request
 	}
 	memory := memoryReservation{budget: s.budget}
 	defer memory.setSize(0)
-	node := &localNode{server: s, request: request}
+	node := &localNode{submissionService: s, request: request}
 	planCtx, release := newRevocableContext(request)
 	defer release() // Plan.Send can build the plan again.
 	plan, err := node.planMessage(planCtx, data, options, &memory)
@@ -116,12 +116,12 @@ func (s *server) submitMessage(writer http.ResponseWriter, request *http.Request
 	return s.writeReport(writer, status, plan.WriteReport)
 }
 
-func (s *server) cancelFile(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) cancelFile(writer http.ResponseWriter, request *http.Request) error {
 	var body client.FileCancellationRequest
 	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
 		return err
 	}
-	node := &localNode{server: s, request: request, deadline: time.Now().Add(defaultWaitTimeout)}
+	node := &localNode{submissionService: s, request: request, deadline: time.Now().Add(defaultWaitTimeout)}
 	results, err := paymentfile.CancelPayments(request.Context(), node, nil, paymentfile.Options{Reference: body.Reference})
 	if errors.Is(err, errWaitEnded) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
@@ -151,7 +151,7 @@ func (n *localNode) planMessage(ctx context.Context, data []byte, options paymen
 	return plan, nil
 }
 
-func (s *server) describePlanError(err error) error {
+func (s *submissionService) describePlanError(err error) error {
 	if errors.Is(err, paymentfile.ErrMissingHistory) {
 		return fmt.Errorf("nothing was sent: %w", outbox.ErrHistoryGap)
 	} else if errors.Is(err, paymentfile.ErrNotCurrent) || errors.Is(err, paymentfile.ErrNeedsVersion4) {
@@ -176,7 +176,7 @@ func (s *server) describePlanError(err error) error {
 
 // checkMessageResults returns the HTTP status of the report. It fails unless the node has stored or permanently
 // refused every transaction, and has stored one, since a caller takes 202 to mean that the node continues alone.
-func (s *server) checkMessageResults(results []paymentfile.Result, refusal *client.Problem, sendErr error) (int, error) {
+func (s *submissionService) checkMessageResults(results []paymentfile.Result, refusal *client.Problem, sendErr error) (int, error) {
 	status, storedCount, hasUnsent, hasSent := http.StatusOK, 0, false, false
 	for index := range results {
 		switch results[index].Status {
@@ -202,7 +202,7 @@ func (s *server) checkMessageResults(results []paymentfile.Result, refusal *clie
 	return 0, &problem
 }
 
-func (s *server) writeReport(writer http.ResponseWriter, status int, encode func(io.Writer, time.Time) error) error {
+func (s *submissionService) writeReport(writer http.ResponseWriter, status int, encode func(io.Writer, time.Time) error) error {
 	return writeXML(writer, status, func(output io.Writer) error { return encode(output, s.GetTime()) })
 }
 
@@ -216,7 +216,7 @@ func writeXML(writer http.ResponseWriter, status int, encode func(io.Writer) err
 }
 
 // writeTransferMessage responds with the pacs.008 of a transfer that is final, or reserved so that its creditor can screen it.
-func (s *server) writeTransferMessage(writer http.ResponseWriter, request *http.Request, state outbox.State, options responseOptions) error {
+func (s *queryService) writeTransferMessage(writer http.ResponseWriter, request *http.Request, state outbox.State, options responseOptions) error {
 	transfer, transferErr := s.describeCurrentState(state, false)
 	network, networkErr := s.describeNetwork()
 	switch err := cmp.Or(checkMemoScope(request, "format=pacs.008"), transferErr, networkErr); {

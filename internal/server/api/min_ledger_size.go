@@ -18,7 +18,7 @@ var minLedgerSizeParameter = queryParameter{"min_ledger_size", huma.TypeInteger,
 	"A ledger size that the caller has seen at any node. A node that does not reach it within a second responds with 503."}
 
 // addMinLedgerSize gives minLedgerSizeParameter to each of routes that reads the ledger.
-func (s *server) addMinLedgerSize(routes []route) []route {
+func (s *queryService) addMinLedgerSize(routes []route) []route {
 	for index, read := range routes {
 		if read.method != http.MethodGet || read.scope != client.ScopeRead || read.class == classHealth {
 			continue
@@ -34,7 +34,7 @@ func (s *server) addMinLedgerSize(routes []route) []route {
 	return routes
 }
 
-func (s *server) waitForLedgerSize(request *http.Request) error {
+func (s *queryService) waitForLedgerSize(request *http.Request) error {
 	query := newQueryParser(request)
 	minSize := query.parseUint(minLedgerSizeParameter.name, 0, protocol.MaxPosition)
 	isBehind := func() bool { return s.Store.GetHead().Checkpoint.LedgerSize < minSize }

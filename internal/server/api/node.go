@@ -27,7 +27,7 @@ func describeUnreadiness(status *NodeStatus) *client.Problem {
 
 // checkSynced fails while the node is syncing, and otherwise reports whether it is current. Call it
 // before reading the store: what is read afterwards is at least as recent.
-func (s *server) checkSynced() (isCurrent bool, _ error) {
+func (s *queryService) checkSynced() (isCurrent bool, _ error) {
 	status := s.Node.GetStatus()
 	if status.State == client.NodeSyncing {
 		return false, describeUnreadiness(&status)
@@ -35,7 +35,7 @@ func (s *server) checkSynced() (isCurrent bool, _ error) {
 	return status.State == client.NodeReady, nil
 }
 
-func (s *server) isCurrent() bool { return s.Node.GetStatus().State == client.NodeReady }
+func (s *queryService) isCurrent() bool { return s.Node.GetStatus().State == client.NodeReady }
 
 func checkLiveness(writer http.ResponseWriter, _ *http.Request) error {
 	writeBody(writer, http.StatusOK, textContentType, []byte("ok\n"))
@@ -106,7 +106,7 @@ func (s *server) getNetwork(writer http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(writer, http.StatusOK, &network)
 }
 
-func (s *server) describeNetwork() (client.Network, error) {
+func (s *queryService) describeNetwork() (client.Network, error) {
 	isCurrent, err := s.checkSynced()
 	if err != nil {
 		return client.Network{}, err

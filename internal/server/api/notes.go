@@ -12,7 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
-func (s *server) listNoteRoutes() []route {
+func (s *submissionService) listNoteRoutes() []route {
 	return []route{
 		newSubmissionRoute("submitNote", "/v1/notes", "Consume an ID and publish a label", s.submitNote, client.NoteRequest{}, client.Operation{}),
 		{id: "passBarrier", method: http.MethodPost, path: "/v1/barriers", summary: "Wait until this node has every entry that is final at any node",
@@ -20,11 +20,11 @@ func (s *server) listNoteRoutes() []route {
 	}
 }
 
-func (s *server) submitNote(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) submitNote(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, s.buildNote)
 }
 
-func (s *server) buildNote(note *client.NoteRequest) (protocol.Operation, error) {
+func (s *submissionService) buildNote(note *client.NoteRequest) (protocol.Operation, error) {
 	operation, err := operationbuilder.BuildNote(s.Self, operationbuilder.Fields{ID: note.ID, Label: note.Label, ExpiresAt: note.ExpiresAt})
 	if err == nil && !s.Network.GetCurrentEpoch().IsVersion4() {
 		err = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "a note needs protocol version 4, which is not active yet")
@@ -32,8 +32,8 @@ func (s *server) buildNote(note *client.NoteRequest) (protocol.Operation, error)
 	return operation, err
 }
 
-func (s *server) passBarrier(writer http.ResponseWriter, request *http.Request) error {
-	checkpoint, err := (&localNode{server: s, request: request}).PassBarrier(request.Context())
+func (s *submissionService) passBarrier(writer http.ResponseWriter, request *http.Request) error {
+	checkpoint, err := (&localNode{submissionService: s, request: request}).PassBarrier(request.Context())
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (s *server) passBarrier(writer http.ResponseWriter, request *http.Request) 
 // SubmitNote is that of client.Client.
 func (n *localNode) SubmitNote(ctx context.Context, note client.NoteRequest, options client.Options) (client.Operation, error) {
 	// The refusal of a note is none of a transaction, so it must not become n.refusal.
-	sender := &localNode{server: n.server, request: n.request, deadline: n.deadline}
+	sender := &localNode{submissionService: n.submissionService, request: n.request, deadline: n.deadline}
 	return sender.submitItem(ctx, options, func(int) (protocol.Operation, error) { return n.buildNote(&note) })
 }
 
@@ -51,7 +51,7 @@ func (n *localNode) SubmitNote(ctx context.Context, note client.NoteRequest, opt
 func (n *localNode) PassBarrier(ctx context.Context) (client.Checkpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultWaitTimeout)
 	defer cancel()
-	sender := &localNode{server: n.server, request: n.request}
+	sender := &localNode{submissionService: n.submissionService, request: n.request}
 	sender.deadline, _ = ctx.Deadline()
 	checkpoint, err := n.barrier.passRound(ctx, func() (client.Checkpoint, error) {
 		err := sender.waitForEarlierEntries(ctx)
@@ -81,7 +81,7 @@ func (n *localNode) waitForEarlierEntries(ctx context.Context) error {
 	return err
 }
 
-func (s *server) canFinalizeNote() bool {
+func (s *submissionService) canFinalizeNote() bool {
 	configuration := s.Store.GetHead().Configuration
 	return configuration.IsVersion4() && configuration.IsActive(s.Self)
 }

@@ -22,7 +22,7 @@ func (m *pageMeter) addRow(row *client.Operation) {
 func (m *pageMeter) isFull() bool { return m.expansionBytes >= maxPageExpansionBytes }
 
 // describePage describes a prefix of states. If that is not all of them, the caller reads a page of that size instead.
-func (s *server) describePage(states []outbox.State, omitMemos, canEndEarly bool) ([]client.Operation, error) {
+func (s *queryService) describePage(states []outbox.State, omitMemos, canEndEarly bool) ([]client.Operation, error) {
 	var meter pageMeter
 	rows := make([]client.Operation, 0, len(states))
 	for _, state := range states {

@@ -43,7 +43,7 @@ func withReason(reason string, problem *client.Problem) *client.Problem {
 }
 
 // convertToProblem logs an unexpected error and hides its text, which can name files.
-func (s *server) convertToProblem(err error) *client.Problem {
+func (s *queryService) convertToProblem(err error) *client.Problem {
 	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem {
 		return problem
 	}
@@ -114,7 +114,7 @@ func (s *server) convertToProblem(err error) *client.Problem {
 }
 
 // recordProblem converts and counts an error that is about to be sent.
-func (s *server) recordProblem(err error) *client.Problem {
+func (s *queryService) recordProblem(err error) *client.Problem {
 	problem := s.convertToProblem(err)
 	s.problemCounter.WithLabelValues(problem.Code).Inc()
 	return problem

@@ -12,7 +12,7 @@ import (
 )
 
 func TestErrorsMapToProblems(t *testing.T) {
-	s := &server{Config: Config{Logger: slog.New(slog.DiscardHandler)}}
+	s := newServer(Config{Logger: slog.New(slog.DiscardHandler)}, nil)
 	for err, expected := range map[error]string{
 		outbox.ErrConflict:         "409 id_conflict false",
 		outbox.ErrUnreadableMemo:   "503 unavailable true",

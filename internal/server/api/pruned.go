@@ -10,7 +10,7 @@ import (
 )
 
 // describePruned returns the 410 of a request for history that the node does not hold.
-func (s *server) describePruned(pruned *statestore.PrunedError) *client.Problem {
+func (s *queryService) describePruned(pruned *statestore.PrunedError) *client.Problem {
 	available := &client.HistoryStart{Position: pruned.FirstPosition, Time: s.Network.GetSlotTime(pruned.FirstSlot)}
 	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "this node does not hold the requested history; its history continues at position %d and time %s; ask a node that keeps all history",
 		available.Position, available.Time.Format(time.RFC3339Nano))
@@ -21,7 +21,7 @@ func (s *server) describePruned(pruned *statestore.PrunedError) *client.Problem 
 }
 
 // markAwaitingBackfill makes the 410 problem, which concerns the member's own history, retryable while that has a gap.
-func (s *server) markAwaitingBackfill(problem *client.Problem) *client.Problem {
+func (s *queryService) markAwaitingBackfill(problem *client.Problem) *client.Problem {
 	if s.Store.CountGaps() > 0 {
 		problem.Detail += "; repeat it when history.member_gaps in the node's status is empty" + s.describeStalledBackfill()
 		problem.IsRetryable, problem.RetryAfterSeconds = true, httpserver.RetryAfterSeconds
@@ -30,7 +30,7 @@ func (s *server) markAwaitingBackfill(problem *client.Problem) *client.Problem {
 }
 
 // describeStalledBackfill returns the end of a refusal that waits for a gap of the member's history, or "" while the backfill progresses.
-func (s *server) describeStalledBackfill() string {
+func (s *queryService) describeStalledBackfill() string {
 	if !s.Node.GetBackfillStatus().IsStalled {
 		return ""
 	}
@@ -39,7 +39,7 @@ func (s *server) describeStalledBackfill() string {
 }
 
 // describeHistory returns the ranges of the ledger that the node serves.
-func (s *server) describeHistory() client.History {
+func (s *queryService) describeHistory() client.History {
 	coverage := s.Store.GetCoverage()
 	status := s.Node.GetBackfillStatus()
 	history := client.History{FirstPosition: coverage.FirstPosition, MissingMemberEntries: status.MissingOwnCount, IsBackfillStalled: status.IsStalled}

@@ -29,7 +29,7 @@ type readiness struct {
 	mayPredateVersion4 bool
 }
 
-func (s *server) getReadiness() (result readiness) {
+func (s *revocationService) getReadiness() (result readiness) {
 	status := s.Node.GetStatus()
 	result.mayPredateVersion4 = !s.Store.GetHead().Configuration.IsVersion4()
 	if s.Submissions.CheckWrites() != nil {

@@ -18,13 +18,13 @@ import (
 )
 
 // isAwaitingDecision reports whether state is an open reservation, and the request's wait has not ended.
-func (s *server) isAwaitingDecision(ctx context.Context, state outbox.State, options responseOptions) bool {
+func (s *queryService) isAwaitingDecision(ctx context.Context, state outbox.State, options responseOptions) bool {
 	return state.Status == outbox.StatusReserved && ctx.Err() == nil && time.Now().Before(options.waitDeadline) && s.canWait() &&
 		s.checkLedgerContinues(state) == nil && s.Store.GetHead().Records.IsReserved(state.Operation.GetKey())
 }
 
 // repeatAfterCommits calls step at once, after each commit and at the end of the request's wait, while step returns true.
-func (s *server) repeatAfterCommits(ctx context.Context, options responseOptions, step func() bool) {
+func (s *queryService) repeatAfterCommits(ctx context.Context, options responseOptions, step func() bool) {
 	ctx, cancel := context.WithDeadline(ctx, options.waitDeadline)
 	defer cancel()
 	for waitErr := error(nil); ; {
@@ -38,14 +38,14 @@ func (s *server) repeatAfterCommits(ctx context.Context, options responseOptions
 }
 
 // waitForDecision returns once isAwaitingDecision is false.
-func (s *server) waitForDecision(ctx context.Context, state outbox.State, options responseOptions) {
+func (s *queryService) waitForDecision(ctx context.Context, state outbox.State, options responseOptions) {
 	if state.Status == outbox.StatusReserved {
 		s.repeatAfterCommits(ctx, options, func() bool { return s.isAwaitingDecision(ctx, state, options) })
 	}
 }
 
 // describeCurrentState is describeStateAtHead for a response that names no checkpoint.
-func (s *server) describeCurrentState(state outbox.State, omitMemo bool) (client.Operation, error) {
+func (s *queryService) describeCurrentState(state outbox.State, omitMemo bool) (client.Operation, error) {
 	description, err := s.describeStateAtHead(state, omitMemo)
 	if err == nil && description.Status == client.StatusReserved {
 		err = s.checkLedgerContinues(state)
@@ -55,7 +55,7 @@ func (s *server) describeCurrentState(state outbox.State, omitMemo bool) (client
 
 // describeStateAtHead adds what later entries made of a transfer: its decision and its returns. Ledger pages
 // and events use describeEntry, whose result never changes.
-func (s *server) describeStateAtHead(state outbox.State, omitMemo bool) (client.Operation, error) {
+func (s *queryService) describeStateAtHead(state outbox.State, omitMemo bool) (client.Operation, error) {
 	description, err := s.describeEntry(state, omitMemo)
 	if err != nil {
 		return description, err
@@ -87,7 +87,7 @@ func (s *server) describeStateAtHead(state outbox.State, omitMemo bool) (client.
 }
 
 // mayBePaid reports whether state is final, or a reservation that has not been released.
-func (s *server) mayBePaid(state outbox.State) bool {
+func (s *queryService) mayBePaid(state outbox.State) bool {
 	if state.Status != outbox.StatusReserved {
 		return state.Status == outbox.StatusFinal
 	}
@@ -96,7 +96,7 @@ func (s *server) mayBePaid(state outbox.State) bool {
 }
 
 // checkLedgerContinues returns a 410 for reserved, which is open, on the node of a removed member, whose ledger has ended.
-func (s *server) checkLedgerContinues(reserved outbox.State) error {
+func (s *queryService) checkLedgerContinues(reserved outbox.State) error {
 	head := s.Store.GetHead()
 	if members := head.Configuration.Members; int(s.Self) >= len(members) || members[s.Self].State != protocol.MemberRemoved {
 		return nil
@@ -108,7 +108,7 @@ func (s *server) checkLedgerContinues(reserved outbox.State) error {
 }
 
 // openEntryMemo is openMemo, except that an applied decision has the memo of its transfer.
-func (s *server) openEntryMemo(operation *protocol.Operation, outcome protocol.Outcome) (text string, isUnreadable bool, _ error) {
+func (s *queryService) openEntryMemo(operation *protocol.Operation, outcome protocol.Outcome) (text string, isUnreadable bool, _ error) {
 	if operation.Kind.IsDecision() && outcome == protocol.OutcomeApplied && memberhistory.IsParty(s.Self, operation) {
 		return s.openOriginalMemo(operation)
 	}
@@ -116,7 +116,7 @@ func (s *server) openEntryMemo(operation *protocol.Operation, outcome protocol.O
 }
 
 // openOriginalMemo is openMemo for the transfer that linked names. The member must be a party, and linked must be applied.
-func (s *server) openOriginalMemo(linked *protocol.Operation) (text string, isUnreadable bool, _ error) {
+func (s *queryService) openOriginalMemo(linked *protocol.Operation) (text string, isUnreadable bool, _ error) {
 	link, _ := linked.DecodeLink() // Execution decoded it.
 	transfer, err := s.Store.ReadOwnEntry(link.Position)
 	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {
@@ -134,7 +134,7 @@ func (s *server) openOriginalMemo(linked *protocol.Operation) (text string, isUn
 	return s.openMemo(transfer.Operation)
 }
 
-func (s *server) listReservations(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) listReservations(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
 	cursor, limit, omitMemos := query.parseUint("cursor", 0, math.MaxInt64), query.parsePageSize(), query.parseOmitMemos(request)
 	if query.err != nil {
@@ -172,7 +172,7 @@ func (s *server) listReservations(writer http.ResponseWriter, request *http.Requ
 }
 
 // proveState returns the evidence for the receipt of state, with the decision of a decided transfer.
-func (s *server) proveState(state outbox.State) (evidence receiptbuilder.Evidence, _ error) {
+func (s *queryService) proveState(state outbox.State) (evidence receiptbuilder.Evidence, _ error) {
 	lastPosition := state.Position
 	if state.Status == outbox.StatusReserved {
 		reservation, err := s.Store.FindDecision(state.Operation, state.Position)

@@ -25,12 +25,12 @@ const (
 
 // newRevocationExpiryMs is late, so that it outlasts a partition and makes a repeat after an expiry a new attempt.
 // Its random part tells a request's entry from that of another node.
-func (s *server) newRevocationExpiryMs() int64 {
+func (s *revocationService) newRevocationExpiryMs() int64 {
 	lifetimeMs := s.Network.Timing.MaxLifetimeMs
 	return s.Network.GetSlotTimeMs(s.Store.GetHead().Checkpoint.Slot) + lifetimeMs/2 + rand.Int64N(lifetimeMs/4)
 }
 
-func (s *server) buildRevocations(expiresAtMs int64, ids []protocol.OperationID) []protocol.Operation {
+func (s *revocationService) buildRevocations(expiresAtMs int64, ids []protocol.OperationID) []protocol.Operation {
 	revocations := make([]protocol.Operation, len(ids))
 	for index, id := range ids {
 		revocations[index] = protocol.BuildTokenRevocation(s.Store.GetHead().Configuration, s.Self, id, expiresAtMs)
@@ -39,12 +39,12 @@ func (s *server) buildRevocations(expiresAtMs int64, ids []protocol.OperationID)
 }
 
 // submitRevocations is finalizeRevocations for the token revocations with ids.
-func (s *server) submitRevocations(ctx context.Context, expiresAtMs int64, ids ...protocol.OperationID) ([]outbox.Result, error) {
+func (s *revocationService) submitRevocations(ctx context.Context, expiresAtMs int64, ids ...protocol.OperationID) ([]outbox.Result, error) {
 	return s.finalizeRevocations(ctx, s.buildRevocations(expiresAtMs, ids))
 }
 
 // finalizeRevocations returns the final entries of revocations, or an error once ctx has ended or revocationTimeout has passed.
-func (s *server) finalizeRevocations(ctx context.Context, revocations []protocol.Operation) ([]outbox.Result, error) {
+func (s *revocationService) finalizeRevocations(ctx context.Context, revocations []protocol.Operation) ([]outbox.Result, error) {
 	results := s.Submissions.Submit(ctx, revocations, outbox.SubmitOptions{WaitTimeout: revocationTimeout})
 	for _, result := range results {
 		if result.Err != nil || result.Status != outbox.StatusFinal {
@@ -56,13 +56,13 @@ func (s *server) finalizeRevocations(ctx context.Context, revocations []protocol
 
 // revokeOnLedger returns nil once the final ledger has revoked the tokens with ids, and every token with name
 // that any node has created before the call.
-func (s *server) revokeOnLedger(ctx context.Context, name string, ids []protocol.OperationID) error {
+func (s *revocationService) revokeOnLedger(ctx context.Context, name string, ids []protocol.OperationID) error {
 	if s.Node.GetStatus().State == client.NodeSyncing {
 		return errors.New("this node is syncing")
 	}
 	for {
 		version := s.Store.GetHead().Configuration.ProtocolVersion
-		nameID, err := tokenstore.FindNextNameRevocationID(tokenLedger{s}, name)
+		nameID, err := tokenstore.FindNextNameRevocationID(s.getTokenLedger(), name)
 		if err != nil {
 			return err
 		}
@@ -77,8 +77,8 @@ func (s *server) revokeOnLedger(ctx context.Context, name string, ids []protocol
 
 // publishRevocation returns nil once no node of the member can accept a token with name, which this node has revoked.
 // Unless fenceName returns errNoFence, the token's pending operations and counter legs have then ended too.
-func (s *server) publishRevocation(ctx context.Context, name string) error {
-	ids, err := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, name)
+func (s *revocationService) publishRevocation(ctx context.Context, name string) error {
+	ids, err := s.Tokens.ListUnpublishedRevocationIDs(s.getTokenLedger(), name)
 	if err != nil {
 		return err
 	}
@@ -104,12 +104,12 @@ func (s *server) publishRevocation(ctx context.Context, name string) error {
 }
 
 // checkNameIsReusable refuses a new token while an earlier revocation of its name, which would end it too, is in transit.
-func (s *server) checkNameIsReusable(ctx context.Context, name string) error {
+func (s *revocationService) checkNameIsReusable(ctx context.Context, name string) error {
 	if !s.Tokens.IsShared() || name == "" {
 		return nil
 	}
-	ids, listErr := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, name)
-	nameID, findErr := tokenstore.FindNextNameRevocationID(tokenLedger{s}, name)
+	ids, listErr := s.Tokens.ListUnpublishedRevocationIDs(s.getTokenLedger(), name)
+	nameID, findErr := tokenstore.FindNextNameRevocationID(s.getTokenLedger(), name)
 	if err := cmp.Or(listErr, findErr); err != nil {
 		return err
 	}
@@ -122,20 +122,20 @@ func (s *server) checkNameIsReusable(ctx context.Context, name string) error {
 	return nil
 }
 
-func (s *server) isPendingRevocation(id protocol.OperationID) bool {
+func (s *revocationService) isPendingRevocation(id protocol.OperationID) bool {
 	return slices.ContainsFunc([]protocol.OperationID{id, protocol.DeriveRevocationID(id)}, func(entryID protocol.OperationID) bool {
 		state, isFound, err := s.Submissions.GetState(protocol.OperationKey{Member: s.Self, ID: entryID})
 		return err == nil && isFound && !state.Status.IsTerminal()
 	})
 }
 
-func (s *server) canPublishRevocations() bool {
+func (s *revocationService) canPublishRevocations() bool {
 	epoch := s.Network.GetCurrentEpoch()
 	return epoch.IsActive(s.Self) && s.getReadiness().unreadiness == nil
 }
 
 // republishRevocations puts on the ledger the revocations from a stall, from protocol version 1 and from release 0.2.0.
-func (s *server) republishRevocations(ctx context.Context) {
+func (s *revocationService) republishRevocations(ctx context.Context) {
 	ticker := time.NewTicker(republicationInterval)
 	defer ticker.Stop()
 	for {
@@ -148,7 +148,7 @@ func (s *server) republishRevocations(ctx context.Context) {
 			continue
 		}
 		fenceErr := s.republishFences(ctx)
-		ids, err := s.Tokens.ListUnpublishedRevocationIDs(tokenLedger{s}, "")
+		ids, err := s.Tokens.ListUnpublishedRevocationIDs(s.getTokenLedger(), "")
 		if len(ids) > 0 {
 			_, err = s.submitRevocations(ctx, s.newRevocationExpiryMs(), ids[:min(len(ids), maxRepublicationCount)]...)
 		}

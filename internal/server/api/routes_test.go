@@ -25,7 +25,7 @@ func TestEveryRouteRefusesBeforeItsHandlerRuns(t *testing.T) {
 			t.Errorf("%s %s: status %d and %s, expected %d and %q", method, target, recorder.Code, recorder.Body, expectedStatus, expectedText)
 		}
 	}
-	for _, route := range (&server{Config: config}).listRoutes() {
+	for _, route := range newServer(config, nil).listRoutes() {
 		expectRefusal(route.method, route.path+"?wiat=final", http.StatusBadRequest, "wiat: unknown parameter")
 		expectRefusal(route.method, route.path+"?a;b", http.StatusBadRequest, "malformed_request")
 		for _, parameter := range route.parameters {

@@ -18,7 +18,7 @@ const permitTimeout = 2 * time.Second
 type scheduledBody struct {
 	io.ReadCloser
 	ctx        context.Context
-	server     *server
+	service    *submissionService
 	permit     cpuscheduler.Permit
 	isAdmitted bool
 	err        error // Permanent.
@@ -40,14 +40,14 @@ func (b *scheduledBody) Read(buffer []byte) (sizeBytes int, err error) {
 		b.permit.Release()
 		// An HTTP/1.1 client that is still sending would get a connection reset instead of the response.
 		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxBulkBodyBytes)
-		sizeBytes, b.err = 0, b.server.convertToProblem(err)
+		sizeBytes, b.err = 0, b.service.convertToProblem(err)
 	}
 	return sizeBytes, b.err
 }
 
 func (b *scheduledBody) acquirePermit() (err error) {
 	if b.isAdmitted {
-		b.permit, err = b.server.Scheduler.ReacquirePermit(b.ctx, cpuscheduler.APIWork)
+		b.permit, err = b.service.Scheduler.ReacquirePermit(b.ctx, cpuscheduler.APIWork)
 		if err != nil {
 			return fmt.Errorf("%w: the request ended while it waited for CPU time", outbox.ErrOverloaded)
 		}
@@ -59,7 +59,7 @@ func (b *scheduledBody) acquirePermit() (err error) {
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, permitTimeout)
 	defer cancel()
-	b.permit, err = b.server.Scheduler.AcquirePermit(ctx, cpuscheduler.APIWork)
+	b.permit, err = b.service.Scheduler.AcquirePermit(ctx, cpuscheduler.APIWork)
 	if err != nil {
 		return fmt.Errorf("%w: the request got no CPU time within %s", outbox.ErrOverloaded, permitTimeout)
 	}
@@ -71,5 +71,5 @@ func (b *scheduledBody) checkFairShare() error {
 	if b.ignoresFairShare {
 		return nil
 	}
-	return b.server.Submissions.CheckFairShare()
+	return b.service.Submissions.CheckFairShare()
 }

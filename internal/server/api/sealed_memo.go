@@ -27,7 +27,7 @@ func newSealedMemo(item any, operation *protocol.Operation) sealedMemo {
 }
 
 // describeSubmittedState is describeCurrentState for the response to a submission.
-func (s *server) describeSubmittedState(state outbox.State, sealed sealedMemo, omitMemo bool) (client.Operation, error) {
+func (s *submissionService) describeSubmittedState(state outbox.State, sealed sealedMemo, omitMemo bool) (client.Operation, error) {
 	if omitMemo || sealed.plaintext == "" || !bytes.Equal(sealed.envelope, state.Operation.Memo) {
 		return s.describeCurrentState(state, omitMemo)
 	}

@@ -82,7 +82,7 @@ func normalizeReference(text string) string {
 
 // listSearchKeys returns the normalized reference and, if it is an ID, those of its retries. The index cannot give a
 // retry the key of its first ID, because protocol.DeriveRetryID is one-way.
-func (s *server) listSearchKeys(query client.SearchQuery, debtor protocol.MemberIndex) []string {
+func (s *queryService) listSearchKeys(query client.SearchQuery, debtor protocol.MemberIndex) []string {
 	keys := []string{normalizeReference(query.Reference)}
 	id, mayHaveRetries := parseIDReference(query.Reference)
 	if mayHaveRetries && query.Debtor != "" { // A message with returns searches for thousands of paid IDs.
@@ -103,7 +103,7 @@ func parseIDReference(text string) (protocol.OperationID, bool) {
 	return id, err == nil && len(text) <= maxLength
 }
 
-func (s *server) searchTransfers(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) searchTransfers(writer http.ResponseWriter, request *http.Request) error {
 	parser := newQueryParser(request)
 	query := client.SearchQuery{Reference: parser.Get("reference"), Debtor: parser.Get("debtor"), Limit: statestore.DefaultListingEntryCount}
 	var cursor *uint64
@@ -143,7 +143,7 @@ func checkMemoScope(request *http.Request, feature string) error {
 }
 
 // readSearchPage examines at most query.Limit entries, so a page for one debtor can be short and have a next one.
-func (s *server) readSearchPage(ctx context.Context, query client.SearchQuery, cursor *uint64, omitMemos bool) (page client.SearchPage, err error) {
+func (s *queryService) readSearchPage(ctx context.Context, query client.SearchQuery, cursor *uint64, omitMemos bool) (page client.SearchPage, err error) {
 	isCurrent, err := s.checkSynced()
 	debtor := s.Self
 	if err == nil && query.Debtor != "" {

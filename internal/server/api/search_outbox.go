@@ -31,7 +31,7 @@ type outboxReferences struct {
 }
 
 // listOutboxIDs returns the IDs of the own transfers with the normalized reference that the index lacks, pending ones first.
-func (s *server) listOutboxIDs(reference string) (ids []protocol.OperationID, _ error) {
+func (s *queryService) listOutboxIDs(reference string) (ids []protocol.OperationID, _ error) {
 	cache, pending := &s.outboxReferences, s.Submissions.ListPendingTransfers()
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -60,7 +60,7 @@ func (s *server) listOutboxIDs(reference string) (ids []protocol.OperationID, _ 
 }
 
 // cacheVersion1Expiries reads the expiries that cache lacks, up to the first one after the activation of version 2.
-func (s *server) cacheVersion1Expiries(cache *outboxReferences) error {
+func (s *queryService) cacheVersion1Expiries(cache *outboxReferences) error {
 	if cache.expiredIDs == nil {
 		cache.expiredIDs = map[string][]protocol.OperationID{}
 	}
@@ -78,7 +78,7 @@ func (s *server) cacheVersion1Expiries(cache *outboxReferences) error {
 }
 
 // findUnindexedStates returns the pending, tentative and expired operations of debtor that reference names, unless the index has them.
-func (s *server) findUnindexedStates(reference string, debtor protocol.MemberIndex) (states []outbox.State, _ error) {
+func (s *queryService) findUnindexedStates(reference string, debtor protocol.MemberIndex) (states []outbox.State, _ error) {
 	var ids []protocol.OperationID
 	statedID, isID := parseIDReference(reference)
 	if isID {

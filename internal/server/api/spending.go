@@ -14,7 +14,7 @@ import (
 )
 
 // beginSubmission is beginSignedSubmission for operations that the node will sign. It adds the token's credential to them.
-func (s *server) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, readiness readiness) outbox.SubmitOptions {
+func (s *submissionService) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, readiness readiness) outbox.SubmitOptions {
 	s.attributeOperations(request, operations, readiness.mayPredateVersion4)
 	submitOptions := s.beginSignedSubmission(request, operations, options, readiness.refusal)
 	submitOptions.RowErrors = s.addPredecessorErrors(submitOptions.RowErrors, operations)
@@ -24,7 +24,7 @@ func (s *server) beginSubmission(request *http.Request, operations []protocol.Op
 
 // beginSignedSubmission logs operations, and returns the options that apply the token's limits to them. The
 // caller must then pass both to the outbox.
-func (s *server) beginSignedSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error) outbox.SubmitOptions {
+func (s *submissionService) beginSignedSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error) outbox.SubmitOptions {
 	token, tokenErr := getToken(request), s.confirmToken(request)
 	isNoDecision := func(operation protocol.Operation) bool { return !operation.Kind.IsDecision() }
 	if errors.Is(tokenErr, tokenstore.ErrRevocationUnknown) && s.isOnlyNode() && !slices.ContainsFunc(operations, isNoDecision) {
@@ -60,7 +60,7 @@ func (s *server) beginSignedSubmission(request *http.Request, operations []proto
 }
 
 // beginSpending is tokenstore.Store.BeginSpending with the refunds of every final entry.
-func (s *server) beginSpending(request *http.Request, payments []tokenstore.Payment) (*tokenstore.Spending, error) {
+func (s *submissionService) beginSpending(request *http.Request, payments []tokenstore.Payment) (*tokenstore.Spending, error) {
 	if err := s.charges.countCharges(request.Context()); err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func authorizeAttempts(spending *tokenstore.Spending, indexes []int) error {
 }
 
 // endSpending only logs a failed write, after which the file overstates what the token has spent.
-func (s *server) endSpending(request *http.Request, spending *tokenstore.Spending, denial error) {
+func (s *submissionService) endSpending(request *http.Request, spending *tokenstore.Spending, denial error) {
 	if denial != nil {
 		s.logDenial(request, getToken(request), denial)
 	}
@@ -92,7 +92,7 @@ func isOwnPayment(member protocol.MemberIndex, operation *protocol.Operation) bo
 }
 
 // describePayment returns what operation takes from the member.
-func (s *server) describePayment(operation *protocol.Operation) tokenstore.Payment {
+func (s *submissionService) describePayment(operation *protocol.Operation) tokenstore.Payment {
 	if !isOwnPayment(s.Self, operation) {
 		return tokenstore.Payment{}
 	}
@@ -100,7 +100,7 @@ func (s *server) describePayment(operation *protocol.Operation) tokenstore.Payme
 }
 
 // encodeContent leaves out what differs between repeats: the expiry, signatures, proofs and the memo's encryption.
-func (s *server) encodeContent(operation *protocol.Operation) []byte {
+func (s *submissionService) encodeContent(operation *protocol.Operation) []byte {
 	plaintext, err := s.Keyring.Open(operation)
 	if err != nil {
 		plaintext = operation.Memo
@@ -109,7 +109,7 @@ func (s *server) encodeContent(operation *protocol.Operation) []byte {
 }
 
 // describeOffer returns what the counter leg of exchange takes from the member. Each expiry makes another offer.
-func (s *server) describeOffer(exchange protocol.Operation, leg protocol.CounterLeg) tokenstore.Payment {
+func (s *submissionService) describeOffer(exchange protocol.Operation, leg protocol.CounterLeg) tokenstore.Payment {
 	exchange.Payload = leg.AppendTo(nil)
 	if !exchange.HasAgreedMemo() {
 		exchange.Memo = nil // It is plaintext, and the counter leg does not sign it.
@@ -121,7 +121,7 @@ func (s *server) describeOffer(exchange protocol.Operation, leg protocol.Counter
 
 // signLimitedCounterLeg is SignCounterLeg within the limits of the request's token. The signature is as good
 // as a payment, so it is charged unless the same token has had one for the same offer.
-func (s *server) signLimitedCounterLeg(request *http.Request, exchange protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
+func (s *submissionService) signLimitedCounterLeg(request *http.Request, exchange protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
 	s.logSubmission(request, []protocol.Operation{exchange})
 	s.submissionLog.syncRecords()
 	token, payment := getToken(request), s.describeOffer(exchange, leg)

@@ -36,7 +36,7 @@ func TestUnwritableUsageRefusesTheSubmission(t *testing.T) {
 		t.Fatal(err)
 	}
 	failure.On()
-	s := &server{Config: Config{Network: newFixtureNetwork(), Store: openGenesisStore(t), Node: readyNode{}, Tokens: store, Logger: slog.New(slog.DiscardHandler)}, budget: newBudget(nil, 1)}
+	s := newServer(Config{Network: newFixtureNetwork(), Store: openGenesisStore(t), Node: readyNode{}, Tokens: store, Logger: slog.New(slog.DiscardHandler)}, newBudget(nil, 1))
 	s.charges = &chargeCounter{Config: &s.Config, hasCountedPending: true}
 	request := httptest.NewRequestWithContext(context.WithValue(t.Context(), tokenKey{}, store.FindToken(token.Secret)), http.MethodPost, "/v1/transfers", nil)
 	options := s.beginSubmission(request, []protocol.Operation{protocoltest.NewTransfer(1, 0, 1, 5, 0)}, responseOptions{}, readiness{})

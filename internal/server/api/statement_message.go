@@ -23,7 +23,7 @@ const (
 )
 
 // streamStatementMessage writes the whole period as one camt.053, in constant memory.
-func (s *server) streamStatementMessage(request *http.Request, writer http.ResponseWriter, account accountRequest, query statementQuery) error {
+func (s *queryService) streamStatementMessage(request *http.Request, writer http.ResponseWriter, account accountRequest, query statementQuery) error {
 	var statement *iso20022.Statement
 	err := s.historyWorkers.RunStep(request.Context(), func() (err error) {
 		statement, err = s.describeStatementMessage(account, &query)
@@ -59,7 +59,7 @@ func (s *server) streamStatementMessage(request *http.Request, writer http.Respo
 }
 
 // appendInParts calls appendItem with each index below count. If a core is idle, a second goroutine takes the second half.
-func (s *server) appendInParts(output *bytes.Buffer, count int, appendItem func(output *bytes.Buffer, index int) error) error {
+func (s *queryService) appendInParts(output *bytes.Buffer, count int, appendItem func(output *bytes.Buffer, index int) error) error {
 	appendRange := func(output *bytes.Buffer, first, end int) (err error) {
 		for index := first; index < end && err == nil; index++ {
 			err = appendItem(output, index)
@@ -81,7 +81,7 @@ func (s *server) appendInParts(output *bytes.Buffer, count int, appendItem func(
 }
 
 // describeStatementMessage reads both balances, which precede the entries. It ends a query without an end at the latest checkpoint.
-func (s *server) describeStatementMessage(account accountRequest, query *statementQuery) (*iso20022.Statement, error) {
+func (s *queryService) describeStatementMessage(account accountRequest, query *statementQuery) (*iso20022.Statement, error) {
 	if query.ToSlot == 0 {
 		query.ToSlot = s.Store.GetHead().Checkpoint.Slot + 1
 		query.to = s.Network.GetSlotTime(query.ToSlot)
@@ -107,7 +107,7 @@ func (s *server) describeStatementMessage(account accountRequest, query *stateme
 	}, cmp.Or(firstErr, lastErr)
 }
 
-func (s *server) describeStatementLine(line *statestore.StatementLine, currency protocol.CurrencyCode, omitMemo bool) (_ *iso20022.StatementEntry, err error) {
+func (s *queryService) describeStatementLine(line *statestore.StatementLine, currency protocol.CurrencyCode, omitMemo bool) (_ *iso20022.StatementEntry, err error) {
 	operation := line.Entry.Operation
 	entry := &iso20022.StatementEntry{
 		Position: line.Entry.Position, Time: s.Network.GetSlotTime(line.Entry.Slot), Kind: operation.Kind, ID: operation.ID.String(),
@@ -136,7 +136,7 @@ func (s *server) describeStatementLine(line *statestore.StatementLine, currency 
 	return entry, nil
 }
 
-func (s *server) describeAgent(index protocol.MemberIndex) iso20022.Agent {
+func (s *queryService) describeAgent(index protocol.MemberIndex) iso20022.Agent {
 	member := s.Network.GetCurrentEpoch().Members[index]
 	return paymentfile.DescribeAgent(member.Name, member.BIC, member.ClearingID)
 }

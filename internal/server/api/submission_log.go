@@ -36,7 +36,7 @@ func newSubmissionLog(logger *slog.Logger) *submissionLog {
 	return &submissionLog{logger: logger, queuedIDs: map[submissionSource][]string{}}
 }
 
-func (s *server) logSubmission(request *http.Request, operations []protocol.Operation) {
+func (s *submissionService) logSubmission(request *http.Request, operations []protocol.Operation) {
 	if s.Logger.Enabled(request.Context(), slog.LevelInfo) {
 		s.submissionLog.addOperations(submissionSource{getToken(request).GetName(), request.URL.Path}, operations)
 	}

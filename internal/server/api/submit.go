@@ -13,11 +13,11 @@ import (
 )
 
 // buildOperation returns an operation of this node's member, with its memo encrypted.
-func (s *server) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (protocol.Operation, error) {
+func (s *submissionService) buildOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (protocol.Operation, error) {
 	return s.sealMemo(s.buildPlaintextOperation(kind, fields))
 }
 
-func (s *server) buildPlaintextOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (_ protocol.Operation, err error) {
+func (s *submissionService) buildPlaintextOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (_ protocol.Operation, err error) {
 	fields.Creditor, err = s.resolveIdentifier("creditor", fields.Creditor)
 	if err != nil {
 		return protocol.Operation{}, err
@@ -26,7 +26,7 @@ func (s *server) buildPlaintextOperation(kind protocol.OperationKind, fields ope
 }
 
 // sealMemo encrypts the memo of the result of a builder.
-func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Operation, error) {
+func (s *submissionService) sealMemo(operation protocol.Operation, err error) (protocol.Operation, error) {
 	if _, hasSettleBy := operation.GetSettleByMs(); err == nil && hasSettleBy && !s.Network.GetCurrentEpoch().IsVersion4() {
 		err = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "settle_by needs protocol version 4, which is not active yet")
 	}
@@ -43,7 +43,7 @@ func (s *server) sealMemo(operation protocol.Operation, err error) (protocol.Ope
 }
 
 // submitOperation serves a request whose body of type T describes one operation.
-func submitOperation[T any](s *server, writer http.ResponseWriter, request *http.Request, build func(*T) (protocol.Operation, error)) error {
+func submitOperation[T any](s *submissionService, writer http.ResponseWriter, request *http.Request, build func(*T) (protocol.Operation, error)) error {
 	options, err := parseResponseOptions(request)
 	if err != nil {
 		return err
@@ -75,35 +75,35 @@ func submitOperation[T any](s *server, writer http.ResponseWriter, request *http
 	return writeOperation(writer, http.StatusAccepted, &description)
 }
 
-func (s *server) submitTransfer(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) submitTransfer(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, s.buildTransfer)
 }
 
-func (s *server) buildTransfer(transfer *client.TransferRequest) (protocol.Operation, error) {
-	return (&transferBuilder{server: s}).buildTransfer(transfer)
+func (s *submissionService) buildTransfer(transfer *client.TransferRequest) (protocol.Operation, error) {
+	return (&transferBuilder{service: s}).buildTransfer(transfer)
 }
 
-func (s *server) openAccount(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) openAccount(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.OpenAccountRequest) (protocol.Operation, error) {
 		return s.buildOperation(protocol.KindOpenAccount, operationbuilder.Fields{ID: body.ID, CreditAccount: body.Account, Currency: body.Currency, ExpiresAt: body.ExpiresAt})
 	})
 }
 
-func (s *server) issueMoney(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) issueMoney(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.IssueRequest) (protocol.Operation, error) {
 		return s.buildOperation(protocol.KindIssue, operationbuilder.Fields{ID: body.ID, Creditor: body.Creditor, CreditAccount: body.CreditAccount,
 			Amount: body.Amount, Currency: body.Currency, Memo: body.Memo, ExpiresAt: body.ExpiresAt})
 	})
 }
 
-func (s *server) redeemMoney(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) redeemMoney(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.RedeemRequest) (protocol.Operation, error) {
 		return s.buildOperation(protocol.KindRedeem, operationbuilder.Fields{ID: body.ID, DebitAccount: body.DebitAccount, Creditor: body.RemovedMember,
 			Amount: body.Amount, Currency: body.Currency, Memo: body.Memo, ExpiresAt: body.ExpiresAt})
 	})
 }
 
-func (s *server) submitExchange(writer http.ResponseWriter, request *http.Request) error {
+func (s *submissionService) submitExchange(writer http.ResponseWriter, request *http.Request) error {
 	return submitOperation(s, writer, request, func(body *client.ExchangeRequest) (protocol.Operation, error) {
 		operation, isSealed, err := operationbuilder.BuildExchange(s.Network.GenesisHash, s.Network.GetCurrentEpoch(), s.Self,
 			operationbuilder.Fields(body.TransferRequest), operationbuilder.CounterLegFields(body.CounterLeg))

@@ -10,7 +10,9 @@ import (
 )
 
 // tokenLedger implements tokenstore.Ledger.
-type tokenLedger struct{ *server }
+type tokenLedger struct{ *queryService }
+
+func (s *queryService) getTokenLedger() tokenLedger { return tokenLedger{s} }
 
 func (l tokenLedger) GetSize() uint64 { return l.Store.GetHead().Checkpoint.LedgerSize }
 

@@ -14,21 +14,21 @@ import (
 const memoLeaseDuration = 30 * time.Second
 
 // isOnlyNode reports whether the member has no other node. A syncing node cannot know that.
-func (s *server) isOnlyNode() bool {
+func (s *revocationService) isOnlyNode() bool {
 	return !s.Tokens.IsShared() && s.Node.GetStatus().State != client.NodeSyncing
 }
 
 // searchRevocation revokes token, which may be nil, if the final ledger has its revocation. It can return
 // tokenstore.ErrRevocationUnknown.
-func (s *server) searchRevocation(token *tokenstore.Token) error {
+func (s *queryService) searchRevocation(token *tokenstore.Token) error {
 	if token == nil || token.IsRoot() {
 		return nil
 	}
-	return s.Tokens.ApplyLedgerRevocation(token, tokenLedger{s})
+	return s.Tokens.ApplyLedgerRevocation(token, s.getTokenLedger())
 }
 
 // applyLedgerRevocation is searchRevocation in the history that the node holds.
-func (s *server) applyLedgerRevocation(token *tokenstore.Token) error {
+func (s *queryService) applyLedgerRevocation(token *tokenstore.Token) error {
 	if err := s.searchRevocation(token); !errors.Is(err, tokenstore.ErrRevocationUnknown) {
 		return err
 	}
@@ -36,7 +36,7 @@ func (s *server) applyLedgerRevocation(token *tokenstore.Token) error {
 }
 
 // checkRevocation returns an error if token has expired, or this node or its final ledger has revoked it.
-func (s *server) checkRevocation(token *tokenstore.Token) error {
+func (s *queryService) checkRevocation(token *tokenstore.Token) error {
 	err := s.applyLedgerRevocation(token)
 	if !token.IsValid() {
 		return describeInvalidToken(token)
@@ -46,7 +46,7 @@ func (s *server) checkRevocation(token *tokenstore.Token) error {
 
 // confirmToken returns nil only if a current and complete ledger shows that the token of request is not revoked.
 // Every request that can lead to a payment needs that, after it has read its body.
-func (s *server) confirmToken(request *http.Request) error {
+func (s *revocationService) confirmToken(request *http.Request) error {
 	token := getToken(request)
 	if token.IsRoot() {
 		return nil
@@ -63,7 +63,7 @@ func (s *server) confirmToken(request *http.Request) error {
 }
 
 // checkMemoLease refuses token if a revocation that is older than memoLeaseDuration may not have reached this node.
-func (s *server) checkMemoLease(token *tokenstore.Token) error {
+func (s *revocationService) checkMemoLease(token *tokenstore.Token) error {
 	isLedgerRecent := s.GetTime().Sub(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)) <= memoLeaseDuration
 	if (isLedgerRecent && s.searchRevocation(token) == nil) || s.Tokens.HasHeardEveryPeer(memoLeaseDuration) {
 		return nil

@@ -85,7 +85,7 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 	if err := s.confirmToken(request); err != nil {
 		return err
 	}
-	token, err := s.Tokens.CreateToken(getToken(request), body, s.Network.GetCurrentEpoch().Currencies, tokenLedger{s}.GetSize())
+	token, err := s.Tokens.CreateToken(getToken(request), body, s.Network.GetCurrentEpoch().Currencies, s.getTokenLedger().GetSize())
 	if err != nil {
 		return err
 	}

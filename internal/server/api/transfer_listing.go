@@ -30,7 +30,7 @@ const markerCursorPrefix = "marker-"
 
 // transferListing builds one page of GET /v1/transfers.
 type transferListing struct {
-	*server
+	*queryService
 	filter memberhistory.Filter
 	limit  int
 	// The cursor is a position, the sequence of an expiry, or an ID.
@@ -45,9 +45,9 @@ type transferListing struct {
 	nextCursor    string
 }
 
-func (s *server) listTransfers(writer http.ResponseWriter, request *http.Request) error {
+func (s *queryService) listTransfers(writer http.ResponseWriter, request *http.Request) error {
 	query := newQueryParser(request)
-	listing, omitMemos := &transferListing{server: s, limit: query.parsePageSize()}, query.parseOmitMemos(request)
+	listing, omitMemos := &transferListing{queryService: s, limit: query.parsePageSize()}, query.parseOmitMemos(request)
 	readStates := listing.parseQuery(&query)
 	if name := query.Get("counterparty"); name != "" {
 		counterparty, err := s.findMember("counterparty", name)
