@@ -287,6 +287,9 @@ func (p *Plan) resolveTraffic() error {
 // buildWorkload returns the requests and the duration of the load.
 func (p *Plan) buildWorkload() (load *workload.Workload, duration time.Duration, err error) {
 	if p.options.TraceFile == "" {
+		if packets := p.Spec.Packets; packets != nil && packets.PlainLinkMbit > 0 { // The largest member's own memos alone need 12 Mbit/s.
+			p.traffic.SmallMembers = listRoleGroups(p.Spec)[2]
+		}
 		load, err = workload.Generate(p.accounts, p.traffic)
 		duration = p.scenario.leadIn + p.scenario.duration + p.scenario.recovery
 	} else if load, err = p.readTrace(); err == nil {

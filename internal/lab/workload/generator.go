@@ -42,6 +42,8 @@ type Traffic struct {
 	Segments []Segment
 	// Senders lists the members that submit transfers. Every member but ExcludedCreditors receives them.
 	Senders, ExcludedCreditors []int
+	// SmallMembers get the lowest shares of the traffic.
+	SmallMembers []int
 	// IsMaxSize gives every transfer the largest memo.
 	IsMaxSize bool
 	// A file of PayrollSize transfers is added halfway through every PayrollInterval, unless either is 0.
@@ -72,6 +74,8 @@ func Generate(accounts Accounts, traffic Traffic) (*Workload, error) {
 	random := rand.New(rand.NewPCG(accounts.Seed, 1))
 	// A member has the same relative rank as debtor and as creditor, as large banks do.
 	ranking := random.Perm(accounts.MemberCount)
+	isSmall := func(member int) bool { return slices.Contains(traffic.SmallMembers, member) }
+	ranking = append(slices.DeleteFunc(slices.Clone(ranking), isSmall), slices.DeleteFunc(ranking, func(member int) bool { return !isSmall(member) })...)
 	senders := slices.DeleteFunc(slices.Clone(ranking), func(member int) bool { return !slices.Contains(traffic.Senders, member) })
 	creditors := slices.DeleteFunc(ranking, func(member int) bool { return slices.Contains(traffic.ExcludedCreditors, member) })
 	g := generator{
