@@ -123,6 +123,7 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		r.peers.repairer.AddBlock(block)
 	}
 	r.peers.updateSubscriptions(&output, c.core.IsLagging())
+	c.core.SetTransitTime(r.peers.subscriptionClient.GetTransitTime())
 	if notice := c.lagNotifier.takeDueNotice(now, c.config.Network.GetPeerEpoch(), c.core.IsLagging()); len(notice.Recipients) > 0 {
 		r.send(notice)
 	}

@@ -119,6 +119,7 @@ type Fetcher struct {
 	// requestDelay postpones every request and timeout, since the item may be in this node's own queues.
 	requestDelay time.Duration
 	queueDelay   time.Duration // The requestDelay that a lack of CPU time calls for.
+	transitTime  time.Duration // The requestDelay that a subscription calls for.
 	link         linkMeter
 
 	passNumber        uint64

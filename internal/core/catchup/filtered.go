@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -30,6 +31,9 @@ func (p *peerSelector) chooseAnyPeer() protocol.MemberIndex {
 	others := slices.DeleteFunc(slices.Clone(p.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool { return peer == p.self })
 	return others[p.random.IntN(len(others))]
 }
+
+// SetTransitTime postpones the requests by the time for which a subscriber's blocks may be on their way.
+func (f *Fetcher) SetTransitTime(transitTime time.Duration) { f.transitTime = transitTime }
 
 func (f *Fetcher) isSubscriber() bool { return f.Network.GetCurrentEpoch().IsSubscriber(f.Self) }
 

@@ -66,5 +66,5 @@ func (m *linkMeter) getExcessDelay(now time.Time) time.Duration {
 
 // getRequestDelay returns by how much every request and timeout is postponed.
 func (f *Fetcher) getRequestDelay(now time.Time) time.Duration {
-	return max(f.queueDelay, linkDelayFactor*f.link.getExcessDelay(now))
+	return max(f.queueDelay, f.transitTime, linkDelayFactor*f.link.getExcessDelay(now))
 }

@@ -27,3 +27,6 @@ func (c *Core) SetQueueDelay(delay time.Duration) {
 	c.forkChoice.isOverloaded = delay > overloadQueueDelay
 	c.forkChoice.roundExtension = min(roundExtensionFactor*excessDelay, maxRoundExtension)
 }
+
+// SetTransitTime is catchup.Fetcher.SetTransitTime.
+func (c *Core) SetTransitTime(transitTime time.Duration) { c.fetcher.SetTransitTime(transitTime) }

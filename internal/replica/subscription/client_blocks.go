@@ -73,6 +73,18 @@ func (c *Client) getTimeoutLocked(header *protocol.Header) time.Duration {
 	return deliveryTimeout + time.Duration(sizeBytes)*time.Second/slowLinkBytesPerSecond
 }
 
+// GetTransitTime returns how long a missing block may still be on its way from the source. A certificate or a child overtakes it on
+// a slow link, and a request would then only add a copy to that link's queue. It is zero if the source sends no blocks.
+func (c *Client) GetTransitTime() time.Duration {
+	const queuedBlockCount = 4 // Those of two rounds.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.getMode() != ModeBlocks || c.config.GetTime().Sub(c.source.deliveredAt) > maxDeliveryTimeout {
+		return 0
+	}
+	return min(queuedBlockCount*time.Duration(c.recentSizeBytes)*time.Second/slowLinkBytesPerSecond, maxDeliveryTimeout)
+}
+
 func (c *Client) scheduleAnnouncementLocked(from protocol.MemberIndex, header *protocol.Header, tracked *trackedBlock, deadline time.Time) {
 	startedAt := c.config.GetTime()
 	c.config.RunAfter(c.getTimeoutLocked(header), func() {
