@@ -94,3 +94,9 @@ The largest remaining items each need another interface or format:
 
 `outbox.Machine` had 152 methods, each of which could reach every field. It now coordinates seven components, listed in `components.go`, that depend on each other in one direction.
 It keeps 50 methods, and the largest component has 36. No rule changed.
+
+## The API's services
+
+`api.server` had 262 methods. `services.go` now has five types, each of which embeds the previous one: queries (104 methods), governance (14), revocations (23),
+submissions (84) and the server (37). Each file was assigned to one, and eleven methods moved down because a lower type calls them. No behavior changed.
+Embedding keeps every call as it was, so it stops only calls upward: a submission can still reach every query. The two largest types need a further split.
