@@ -45,6 +45,7 @@ type downloader struct {
 	minRoundTrips map[protocol.MemberIndex]time.Duration
 	// sizeShifts has the page size of each source.
 	sizeShifts map[protocol.MemberIndex]uint64
+	pacer      pagePacer
 	// awaitedSince has for each segment since when the node has waited for its parent without progress.
 	awaitedSince map[uint64]time.Time
 	// backoffEnds has the time until which a range or node that no source supplied is skipped, by its first position.
@@ -249,17 +250,18 @@ func (d *downloader) downloadChunk(ctx context.Context, missing Range) (hasProgr
 // downloadPages adds the pages of source to writer, which it creates with the first, for up to maxSourceDuration.
 func (d *downloader) downloadPages(ctx context.Context, source protocol.MemberIndex, writer *chunkWriter, request pageRequest, root protocol.Hash) (_ *chunkWriter, hasFailed bool) {
 	for startTime := time.Now(); request.First < request.End && time.Since(startTime) < maxSourceDuration; request.First = writer.End {
+		sleepFor(ctx, time.Until(d.pacer.nextRequestAt))
 		d.waitForIdleLink(ctx, source)
-		requestedAt := time.Now()
-		request.sizeShift = d.sizeShifts[source]
-		received, isValid := d.fetchPage(ctx, source, request, root)
+		requestedAt, link, limited := time.Now(), protocol.GetUplink(d.Peers), request
+		limited.Range, limited.sizeShift = d.pacer.limitRange(request.Range, link), d.sizeShifts[source]
+		received, isValid := d.fetchPage(ctx, source, limited, root)
 		if len(received.Entries) > 0 && !isValid || time.Since(requestedAt) >= d.responseTimeout/2 {
 			d.failedAt[source] = time.Now()
 		}
 		if !isValid {
 			return writer, true
 		}
-		if request.First+uint64(len(received.Entries)) < request.End { // A last page is short, so its time says nothing.
+		if d.pacer.recordPage(requestedAt, received.Entries, link); request.First+uint64(len(received.Entries)) < limited.End { // A last page is short, so its time says nothing.
 			d.adaptPageSize(source, time.Since(requestedAt))
 		}
 		if writer == nil {
