@@ -38,6 +38,15 @@ on `wan` and 8 shared cores. A member's share is a quarter here, not a twentieth
 
 The worst node of `"all"` is above the limit of 1.35. The machine's load average was 40 to 125, and every run missed its latency limits and refused 0.4 to 1% of the transfers, so they say nothing about latency.
 
+To separate the machine from the archive, three networks of 10 nodes then ran at once on those cores, at 2,000/s for 130 s. Their latency rose and fell together, but further with the archive.
+That is one run, at a load average of up to 116, and the builds differ by other commits too. The cost on a quiet machine is not measured.
+
+| Build | CPU per transfer, mean node | p99 of the worst region | Refused of 290,222 |
+|---|---|---|---|
+| Before the archive ran (f2172ebf) | 57 µs | 7.2 s | 314 |
+| `"all"` | 62 µs | 11.7 s | 814 |
+| `"all"` with a retention period of 60 s | 69 µs | Over 1% refused | 1,516 |
+
 With fixed pages, the three nodes of the one region without a holder downloaded only 419,000 to 459,000 of 926,000 entries: one page per round trip is about 1 MB/s. We had assumed that a source
 is always near. That is also false for a keeper that refills its share.
 
