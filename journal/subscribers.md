@@ -28,6 +28,12 @@ The design limited a block's core to a quarter of its bytes. We decided against 
 
 The attack costs a subscriber on a slower link only time, and names its producers in `unpositioned_bytes`.
 
+## A new role costs a restart
+
+The DAG cannot remove a block, so a node that gains a role reopens all components, including its API. In `committee-change` with 10 nodes at 500 transfers/s, the restarts coincided with 350 refusals as
+`syncing` or unreachable, part of which follow the scenario's partition. The history had no violation, but a refusal counts as an infinite latency, so the scenario misses its limit. We left the limit as it is.
+To avoid the restart, a signer would have to replace its filtered blocks in the background, and treat each descendant of one as absent in votes, acknowledgments and citations.
+
 ## What a subscriber cannot serve
 
 A subscriber's blocks lack the memos of whoever asks, so only the holders of an epoch can serve its replay. Three things follow.
@@ -62,7 +68,7 @@ The test passed only because 15 plain members took three fifths of the attackers
 | And a limit per peer on bodies beyond the plausible size | 3.5, 3.9, 4.0, 3.1, 5.5, 3.2, 3.5, 3.1 |
 
 The guess was that the nodes walk through all 120 parents. The cost was in the first seconds instead: every poll of a Byzantine peer returned a body that took 0.2 s to verify and store.
-Cited blocks with an unknown anchor are never found invalid, so only the limit applies to them. That variant is not tested.
+On `harsh`, where one seed in 50 had exceeded 12 s, twelve seeds took 3.8 to 5.9 s. Cited blocks with an unknown anchor are never found invalid, so only the limit applies to them. That variant is not tested.
 
 `TestManyCitedEquivocationsDelayNoTransferBeyondTheLimit` had the same cause, and took 12.8 s. Its blocks are valid, but no honest block has three large ones of one turn as parents. With the same
 penalty for that, three seeds took 3.7, 3.0 and 3.8 s.

@@ -1,9 +1,7 @@
 package simulator
 
 import (
-	"os"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -136,16 +134,10 @@ func TestCitedOversizedBlocksDelayNoTransferBeyondTheLimit(t *testing.T) {
 	}
 }
 
-// With 120 citations per block it fails for about one seed in 50, which is the known issue reasoned-resource-attacks.
 func TestCitedOversizedBlocksKeepTheLatencyLimitOnTheHarshNetwork(t *testing.T) {
-	const variableName = "LINDQVIST_OVERSIZED_CITATION_COUNT"
-	value, isSet := os.LookupEnv(variableName)
-	if !isSet {
-		t.Skipf("%s is not set", variableName)
-	}
-	citedBlockCount, err := strconv.Atoi(value)
-	require.NoError(t, err, variableName)
-	config := citationAttack{citedBlockCount: citedBlockCount, isOversized: true}.newConfig(t)
+	testtier.RequireFull(t)
+	t.Parallel()
+	config := citationAttack{citedBlockCount: 120, isOversized: true}.newConfig(t)
 	config.Seed, config.GetRoundTripTime = 103, GetNamedNetwork(labnet.NetworkHarsh)
 	runResourceAttack(t, config)
 }
