@@ -61,7 +61,14 @@ An operation whose expiry version 3 could have admitted is exempt from the limit
 A transfer still gets `FF01` after a row of version 4 with its public fields, if it cites version 3 and is not marked. That is a client's transfer through another member's node or a node without its key,
 or one that was pending at the activation, from a client, from release 0.3.0, or from a bulk request with `omit_memos=true`. A wrong guess in the other direction would pay a row twice.
 
-A stolen token's counter leg or exchange of version 3 can pay until its expiry, while its revocation is unconfirmed. The first rule ended those, together with the legs of every other token and client.
+A payment that release 0.3.0 accepted from a stolen token can pay until its expiry, while the revocation is unconfirmed.
+
+## Exchanges and counter legs
+
+The present rule first let a stolen token's counter legs and exchanges of version 3 pay too, and the thief chooses when a leg is used. So the first rule is back for those two alone:
+without a credential and with an expiry that version 3 could admit, they have the implied credential that a revocation fences. The root token states a constant one after the activation.
+The rule ignores the batch's reference, so neither the router nor the audit needs a case for it. The cost is that, after such a revocation, the member's client-signed exchanges and legs
+get `DS02` unless they expire after that hour. That rejection moves no money, and transfers are not affected.
 
 ## The audit
 

@@ -25,6 +25,14 @@ type Credential struct {
 // That version reads the tag only in an exchange. See journal/operations-across-the-activation.md.
 const extensionVersion3Request = ExtensionAgreedMemo
 
+// The credentials of no named token. They occur only until one maximum lifetime after the activation of protocol version 4.
+var (
+	// UnattributedCredential is implied by an exchange or a counter leg that states no credential and can date from version 3.
+	UnattributedCredential = Credential{}
+	// RootCredential distinguishes the exchanges and counter legs of the root token from those.
+	RootCredential = Credential{NameHash: [8]byte{1}}
+)
+
 // plainTransferFlag is set for a transfer that is no row of a file.
 const plainTransferFlag = 1
 

@@ -8,8 +8,8 @@ import (
 // loss of its payment key. Both need protocol version 4. See journal/fences.md.
 
 // MaxFencesPerMember bounds the token names with a fence. A further name evicts the one with the oldest fence. It equals the
-// number of tokens that a member's nodes can create, so those nodes never cause an eviction.
-const MaxFencesPerMember = 10_000
+// number of tokens that a member's nodes can create, plus protocol.UnattributedCredential, so those nodes never cause an eviction.
+const MaxFencesPerMember = 10_001
 
 // The suffixes of a member's keys in tableFences.
 const (
@@ -96,6 +96,8 @@ func (e *execution) checkRevocations(operation *protocol.Operation) protocol.Out
 	switch {
 	case e.layer.IsCutOff(operation, e.referenceTimeMs):
 		return protocol.OutcomeCutOff
+	case operation.Kind == protocol.KindExchange:
+		return e.checkExchangeCredential(operation, operation.Member, protocol.ExtensionCredential)
 	case len(operation.Extensions) == 0 || !operation.Kind.IsRevocable():
 		return protocol.OutcomeApplied
 	}
@@ -115,5 +117,17 @@ func (e *execution) checkCounterLegRevocations(exchange *protocol.Operation) pro
 	if exchange.ExpiresAtMs < e.layer.GetMinCounterLegExpiryMs(exchange.Creditor, e.network.Timing) {
 		return protocol.OutcomeCutOff
 	}
-	return e.checkCredential(exchange.Creditor, exchange.Extensions.GetValue(protocol.ExtensionCounterCredential))
+	return e.checkExchangeCredential(exchange, exchange.Creditor, protocol.ExtensionCounterCredential)
+}
+
+var unattributedCredential = protocol.UnattributedCredential.AppendTo(nil)
+
+// checkExchangeCredential is checkCredential for the leg of member, whose credential is the extension with tag. Protocol version 3
+// has neither tag, so any token can have requested a leg without one whose expiry that version could admit.
+func (e *execution) checkExchangeCredential(exchange *protocol.Operation, member protocol.MemberIndex, tag protocol.ExtensionTag) protocol.Outcome {
+	credential := exchange.Extensions.GetValue(tag)
+	if credential == nil && exchange.ExpiresAtMs <= e.maxVersion3ExpiryMs {
+		credential = unattributedCredential
+	}
+	return e.checkCredential(member, credential)
 }

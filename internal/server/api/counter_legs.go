@@ -29,7 +29,7 @@ func (s *submissionService) signCounterLeg(writer http.ResponseWriter, request *
 	if err := s.checkOfferExpiry(&terms.Exchange); err != nil {
 		return err
 	}
-	terms.SetCredential(s.encodeCredential(getToken(request)))
+	terms.SetCredential(s.encodeCounterCredential(getToken(request)))
 	leg, err := s.signLimitedCounterLeg(request, terms.Exchange, terms.Leg)
 	if err != nil {
 		return readiness.replaceStaleError(err)

@@ -18,6 +18,8 @@ import (
 // or the token could submit nothing.
 var errNoFence = errors.New("this node has signed no fence")
 
+var rootCredential = protocol.RootCredential.AppendTo(nil)
+
 // encodeCredential returns the credential for the operations of token, or nil if they carry none.
 func (s *revocationService) encodeCredential(token *tokenstore.Token) []byte {
 	if token.IsRoot() || !s.Store.GetHead().Configuration.IsVersion4() {
@@ -31,6 +33,15 @@ func (s *revocationService) mayAdmitVersion3Expiry() bool {
 	return s.Store.MayPredateVersion4(s.Store.GetHead().Checkpoint.Slot)
 }
 
+// encodeCounterCredential is encodeCredential for a counter leg. A leg of the root token states a credential only while a fence
+// would end it without one.
+func (s *revocationService) encodeCounterCredential(token *tokenstore.Token) []byte {
+	if token.IsRoot() && s.mayAdmitVersion3Expiry() && s.Store.GetHead().Records.IsFenced(s.Self, protocol.UnattributedCredential) {
+		return rootCredential
+	}
+	return s.encodeCredential(token)
+}
+
 // mayHoldUncheckedRows reports whether request has the form in which the file commands of releases up to 0.3.0 send or repeat rows.
 func mayHoldUncheckedRows(request *http.Request) bool {
 	return request.URL.Path == "/v1/transfers/bulk" && request.URL.Query().Get("omit_memos") == "true"
@@ -42,6 +53,9 @@ func (s *revocationService) attributeOperations(request *http.Request, operation
 	token := getToken(request)
 	if !mayPredateVersion4 {
 		addCredential(operations, s.encodeCredential(token))
+		if token.IsRoot() && len(operations) == 1 && operations[0].Kind == protocol.KindExchange && s.mayAdmitVersion3Expiry() {
+			addCredential(operations, rootCredential) // An exchange is the only operation of its request.
+		}
 		return
 	}
 	var credential []byte
@@ -101,6 +115,9 @@ func (s *revocationService) fenceName(ctx context.Context, name string, revocati
 	for {
 		expiresAtMs := s.newRevocationExpiryMs()
 		operations := slices.Insert(s.buildRevocations(expiresAtMs, revocationIDs), 0, s.buildFence(credential, expiresAtMs))
+		if s.mayHaveVersion3Operations(name) && !s.Store.GetHead().Records.IsFenced(s.Self, protocol.UnattributedCredential) {
+			operations = append(operations, s.buildFence(protocol.UnattributedCredential, expiresAtMs))
+		}
 		results, err := s.finalizeRevocations(ctx, operations)
 		if errors.Is(err, outbox.ErrNoPaymentKey) {
 			return errNoFence
@@ -117,23 +134,33 @@ func (s *revocationService) fenceName(ctx context.Context, name string, revocati
 	}
 }
 
-// checkVersion3OperationsEnded fails while a token with name can have requested, in protocol version 3, something that can still pay.
-// No fence ends a counter leg or an exchange of that version, or an operation that release 0.3.0 accepted: those have no
-// credential, and execution cannot tell them from those that a client signed. Only their expiry or a cutoff ends them.
-func (s *revocationService) checkVersion3OperationsEnded(name string) error {
+// mayHaveVersion3Operations reports whether a token with name can have requested, in protocol version 3, an operation or a counter
+// leg that has neither expired nor been cut off in version 4.
+func (s *revocationService) mayHaveVersion3Operations(name string) bool {
 	head, activation := s.Store.GetHead(), s.Store.GetLastVersion3Checkpoint()
-	activationMs := s.Network.GetSlotTimeMs(activation.Slot)
+	if activation.Slot == 0 || !s.mayAdmitVersion3Expiry() || head.Governance.GetMemberTimes(s.Self).CutoffAtMs > s.Network.GetSlotTimeMs(activation.Slot) {
+		return false
+	}
 	couldSubmit := func(token *tokenstore.Token) bool {
 		return token.GetName() == name && token.HasScope(client.ScopeSubmit) && token.GetCredential().LedgerSize < activation.LedgerSize
 	}
-	if activation.Slot == 0 || !s.mayAdmitVersion3Expiry() || head.Governance.GetMemberTimes(s.Self).CutoffAtMs > activationMs ||
-		(s.isOnlyNode() && !slices.ContainsFunc(s.Tokens.ListTokens(), couldSubmit)) { // Another node can have further tokens with name.
+	return !s.isOnlyNode() || slices.ContainsFunc(s.Tokens.ListTokens(), couldSubmit) // Another node can have further tokens with name.
+}
+
+// checkVersion3OperationsEnded fails while mayHaveVersion3Operations holds for name. A payment that release 0.3.0 accepted has no
+// credential, and execution cannot tell it from one that a client signed. Only its expiry or a cutoff ends it.
+func (s *revocationService) checkVersion3OperationsEnded(name string) error {
+	if !s.mayHaveVersion3Operations(name) {
 		return nil
 	}
+	payments := "a payment that release 0.3.0 accepted from it"
+	if !s.Store.GetHead().Records.IsFenced(s.Self, protocol.UnattributedCredential) {
+		payments = "a payment or counter leg that it requested before protocol version 4"
+	}
+	maxExpiryMs := s.Network.GetSlotTimeMs(s.Store.GetLastVersion3Checkpoint().Slot) + s.Network.Timing.MaxLifetimeMs
 	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
-		"token %q is revoked, but an exchange or counter leg that it requested before protocol version 4, or a payment that release 0.3.0 accepted from it, "+
-			"can pay until %s; repeat the request after that time, or revoke the payment key first",
-		name, time.UnixMilli(activationMs+s.Network.Timing.MaxLifetimeMs).UTC().Format(time.RFC3339Nano))
+		"token %q is revoked, but %s can pay until %s; repeat the request after that time, or revoke the payment key first",
+		name, payments, time.UnixMilli(maxExpiryMs).UTC().Format(time.RFC3339Nano))
 }
 
 // republishFences submits the fences that the ledger lacks: after a stall or a lost outbox, or for a node without a payment key.

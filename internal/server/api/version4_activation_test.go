@@ -178,7 +178,7 @@ func TestRevocationEndsOnlyItsTokensOperationsOfVersion3(t *testing.T) {
 
 func TestSignerOfVersion3PaysAfterARevocation(t *testing.T) {
 	r, ctx := newVersion3Remittances(t), t.Context()
-	signer, offer := newDebtorSigner(t, r.Nodes[0]), newOffer("")
+	signer := newDebtorSigner(t, r.Nodes[0])
 	connectWithToken(t, r.Nodes[0], submittingClerk)
 	r.CommitActivation(protocol.Version4)
 	revokeAfterActivation(t, r.Ledger, r.Nodes[0])
@@ -187,12 +187,38 @@ func TestSignerOfVersion3PaysAfterARevocation(t *testing.T) {
 		results := must(node.SubmitBatch(ctx, must(signer.SignTransfers(newTransfer("1")))[0], untilTerminal))
 		require.Equal(t, client.StatusFinal, results[0].Status)
 	}
-	offer.CounterLeg = must(signer.SignCounterLeg(offer))
-	r.expectState(client.StatusFinal, "")(r.creditor.SubmitExchange(ctx, offer.ExchangeRequest, untilTerminal))
 	r.assertAuditPasses()
 }
 
-func TestRevocationIsConfirmedOnlyOnceNoCounterLegOfVersion3CanPay(t *testing.T) {
+func TestRevocationEndsCounterLegsOfVersion3(t *testing.T) {
+	r, ctx := newVersion3Remittances(t), t.Context()
+	stolen, later := newOffer(""), newOffer("")
+	stolen.CounterLeg = must(connectWithToken(t, r.Nodes[0], submittingClerk).Client.SignCounterLeg(ctx, stolen))
+	r.CommitActivation(protocol.Version4)
+	revokeAfterActivation(t, r.Ledger, r.Nodes[0])
+	r.StartFinalizing()
+	r.expectState(client.StatusRejected, "DS02")(r.creditor.SubmitExchange(ctx, stolen.ExchangeRequest, untilTerminal))
+	later.CounterLeg = must(r.debtor.SignCounterLeg(ctx, later))
+	r.expectState(client.StatusFinal, "")(r.creditor.SubmitExchange(ctx, later.ExchangeRequest, untilTerminal))
+	r.assertAuditPasses()
+}
+
+func TestRevocationEndsExchangesOfVersion3(t *testing.T) {
+	r, ctx := newVersion3Remittances(t), t.Context()
+	stolen, later := newOffer(""), newOffer("")
+	stolen.CounterLeg, later.CounterLeg = must(r.debtor.SignCounterLeg(ctx, stolen)), must(r.debtor.SignCounterLeg(ctx, later))
+	must(connectWithToken(t, r.Nodes[1], submittingClerk).Client.SubmitExchange(ctx, stolen.ExchangeRequest, client.Options{}))
+	delayed := r.DelayBatches(1)
+	r.CommitActivation(protocol.Version4)
+	revokeAfterActivation(t, r.Ledger, r.Nodes[1])
+	r.CommitDelayedBatches(delayed)
+	r.StartFinalizing()
+	r.expectState(client.StatusRejected, "DS02")(r.creditor.SubmitExchange(ctx, stolen.ExchangeRequest, untilTerminal))
+	r.expectState(client.StatusFinal, "")(r.creditor.SubmitExchange(ctx, later.ExchangeRequest, untilTerminal))
+	r.assertAuditPasses()
+}
+
+func TestRevocationIsConfirmedOnlyOnceNoOperationOfVersion3CanPay(t *testing.T) {
 	ledger, ctx := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)), t.Context()
 	node := ledger.Nodes[0]
 	clerk := connectWithToken(t, node, submittingClerk).Client
