@@ -102,6 +102,23 @@ func CheckQuorum(current, next *protocol.Configuration, isAvailable Availability
 	}, 0)
 }
 
+// CheckRemovals refuses next if it removes a signer of recent, a current or recently ended epoch, and leaves at most a third of them.
+// No node connects to a removed member, and only that epoch's signers are sure to have the memos that the archive has not copied yet.
+func CheckRemovals(recent, current, next *protocol.Configuration) error {
+	signers := listMembers(recent, isSigner)
+	countRemaining := func(configuration *protocol.Configuration) int {
+		return len(slices.DeleteFunc(slices.Clone(signers), func(signer protocol.MemberIndex) bool {
+			return configuration.Members[signer].State == protocol.MemberRemoved
+		}))
+	}
+	remainingCount := countRemaining(next)
+	if !recent.IsVersion4() || 3*remainingCount > len(signers) || remainingCount == countRemaining(current) {
+		return nil
+	}
+	return fmt.Errorf("%d of the %d signers of epoch %d would remain members, expected more than a third, because the archive copies the newest memos from them; "+
+		"take their roles or suspend them first, and remove them one merge depth later", remainingCount, len(signers), recent.Number)
+}
+
 func hasSameNode(a, b *protocol.Member) bool {
 	return a.Address == b.Address && a.Keys.Identity == b.Keys.Identity && a.Keys.Consensus == b.Keys.Consensus
 }

@@ -247,3 +247,28 @@ func TestUpgradedNodesKeepTheHistoryThatReleasedNodesPrune(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Entries, len(kept))
 }
+
+func TestFormerCommitteeIsRemovedOnlyOneMergeDepthAfterItsEpoch(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	members := []int{0, 1, 2, 3, 4, 5, 6, 7}
+	timing := protocol.GetDefaultTiming()
+	timing.MergeDepthMs, timing.EpochGraceMs = 20_000, 4000
+	layout := devnet.Layout{NodeCount: len(members), Timing: &timing}
+	c := &mixedCluster{t: t, currentBinary: buildProductionBinary(t), cluster: startCluster(t, layout)}
+	former, next, voters := joinMemberNames(members[:4]), joinMemberNames(members[4:]), []int{4, 5, 6, 7, 0, 1}
+	proposeRemoval := func(flags ...string) string {
+		output, err := c.runCommand(newContext(t), c.currentBinary, 4, append([]string{"governance", "propose", "--remove", former, "--key=" + c.getFile(4, "keys/administration.key")}, flags...)...)
+		return fmt.Sprint(output, err)
+	}
+	const refusal = "0 of the 4 signers of epoch 0 would remain members"
+	require.Contains(t, proposeRemoval("--add-signer", next, "--add-producer", next), refusal)
+
+	c.enactChange(voters, "propose", "--add-signer", next, "--add-producer", next, "--remove-signer", former, "--remove-producer", former)
+	changedAt := time.Now()
+	require.Contains(t, proposeRemoval(), refusal)
+	c.waitForStatus(t, 4, func(status client.StatusReport) bool {
+		return status.Checkpoint.Time.Sub(changedAt).Milliseconds() > layout.Timing.MergeDepthMs
+	})
+	require.NotContains(t, proposeRemoval(), "would remain members")
+}

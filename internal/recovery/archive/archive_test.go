@@ -136,6 +136,7 @@ func TestHoldersKeepARangeUntilTwoThirdsOfItsKeepersHaveIt(t *testing.T) {
 func TestConfirmationSurvivesAPowerLossAndSoDoesItsWithdrawal(t *testing.T) {
 	runClusterTest(t, true, testBlockCount, func(t *testing.T, c *testCluster) {
 		waitForQuiescence()
+		c.setSpaceCritical(true) // Only then does a stored confirmation apply.
 		c.cutPower(c.nodes[0])
 		require.NoError(t, c.pruneNode(c.nodes[0])) // No poll has ended.
 		c.requireShares(c.nodes[0])

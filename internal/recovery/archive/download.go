@@ -36,6 +36,8 @@ type downloader struct {
 	// of the merge depth. previousSize is the ledger size of the previous tick, which the peers have reached too.
 	target, previousSize uint64
 	advancedAt, tailAt   time.Time
+	// previousHolders are those of the previous tick, and formerHolders the last that differed from them.
+	previousHolders, formerHolders []protocol.MemberIndex
 	// newRangeFirst is where the entries start that the inventories may not list yet. Holders have those.
 	newRangeFirst, tailFirst uint64
 
@@ -62,7 +64,7 @@ func newDownloader(s *Service) *downloader {
 
 func (d *downloader) advanceTarget() {
 	if d.advancedAt.IsZero() {
-		d.previousSize = d.getLedgerSize()
+		d.previousSize, d.previousHolders = d.getLedgerSize(), d.Network.GetCurrentEpoch().Holders
 		d.tailFirst = d.State.GetCoverage().FirstPosition
 	} else if time.Since(d.advancedAt) < d.tickInterval {
 		return
@@ -75,6 +77,10 @@ func (d *downloader) advanceTarget() {
 		deleteExpired(d.backoffEnds, 0)
 		deleteExpired(d.treeBackoffEnds, 0)
 		deleteExpired(d.awaitedSince, d.mergeDepth)
+	}
+	// Former holders may soon stop their nodes, so the next tick reaches the ledger's end.
+	if holders := d.Network.GetCurrentEpoch().Holders; !slices.Equal(holders, d.previousHolders) {
+		d.formerHolders, d.previousHolders, d.tailAt = d.previousHolders, holders, time.Time{}
 	}
 	d.previousSize, d.advancedAt = d.getLedgerSize(), time.Now()
 }
@@ -112,15 +118,31 @@ func (d *downloader) runStep(ctx context.Context) (hasProgress bool, _ error) {
 	}
 	for _, missing := range []Ranges{share, others} {
 		for _, part := range slices.Backward(missing.intersectRanges(available...).splitRanges(d.Network.Timing.GetSegmentEntryCount())) {
-			if time.Now().Before(d.backoffEnds[part.First]) || ctx.Err() != nil {
-				continue
-			}
-			if hasProgress, err := d.downloadChunk(ctx, part); hasProgress || err != nil {
-				return hasProgress, err
+			for ; part.First < part.End && ctx.Err() == nil; part.First = d.selectNextFirst(part) {
+				if time.Now().Before(d.backoffEnds[part.First]) {
+					continue
+				}
+				if hasProgress, err := d.downloadChunk(ctx, part); hasProgress || err != nil {
+					return hasProgress, err
+				}
 			}
 		}
 	}
 	return false, nil
+}
+
+// selectNextFirst returns where to continue in missing after no source has supplied its start: at the end of one source's range.
+// That source may have pruned the later Merkle nodes. The chunk that starts at its end supplies a root in which it can prove its entries.
+func (d *downloader) selectNextFirst(missing Range) uint64 {
+	sources := d.ListHolders(missing.First)
+	if len(sources) == 0 || missing.First >= d.newRangeFirst {
+		return missing.End
+	}
+	claimed, _ := d.findInventory(sources[rand.IntN(len(sources))])
+	if held, isHeld := claimed.held.findRange(missing.First); isHeld {
+		return held.End
+	}
+	return missing.End
 }
 
 // completeTree fetches the descendants of one node that lacks its children.
@@ -173,7 +195,7 @@ func (d *downloader) selectSources(peers []protocol.MemberIndex) []protocol.Memb
 func (d *downloader) listSources(position uint64) []protocol.MemberIndex {
 	sources := d.ListHolders(position)
 	if position >= d.newRangeFirst {
-		for _, holder := range d.Network.GetCurrentEpoch().Holders {
+		for _, holder := range slices.Concat(d.Network.GetCurrentEpoch().Holders, d.formerHolders) {
 			if _, isResponsive := d.findInventory(holder); isResponsive && !slices.Contains(sources, holder) {
 				sources = append(sources, holder)
 			}

@@ -54,6 +54,7 @@ type testNode struct {
 	// isReleased makes the node prune as release 0.3.0 does, without the archive.
 	isReleased      bool
 	isSpaceCritical atomic.Bool
+	isCatchingUp    atomic.Bool
 	stop            func()
 }
 
@@ -110,7 +111,7 @@ func (c *testCluster) startNode(member protocol.MemberIndex, node *testNode, fs 
 	node.Service = NewService(Config{
 		Store:          OpenStore(StoreConfig{FS: fs, Directory: "/archive", FilteredRangesPath: "/state/filtered", Network: network, State: state, Logger: logger}),
 		KeepsOnlyShare: keepsOnlyShare, Self: member, Peers: c, Send: func(envelope protocol.Envelope) { c.deliverEnvelope(member, envelope) },
-		IsCatchingUp: func() bool { return false }, IsSpaceCritical: node.isSpaceCritical.Load, ReportCorruption: func(err error) { c.t.Error(err) },
+		IsCatchingUp: node.isCatchingUp.Load, IsSpaceCritical: node.isSpaceCritical.Load, ReportCorruption: func(err error) { c.t.Error(err) },
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var group sync.WaitGroup

@@ -48,7 +48,7 @@ func (p *poller) runRound(ctx context.Context) error {
 	if time.Since(p.settledAt) >= p.mergeDepth {
 		p.settledSize, p.nextSettledSize, p.settledAt = p.nextSettledSize, p.getLedgerSize(), time.Now()
 	}
-	peers := p.listPeers()
+	peers, startTime := p.listPeers(), time.Now().Round(0)
 	var group sync.WaitGroup
 	for _, index := range rand.Perm(len(peers)) {
 		peer := peers[index]
@@ -73,7 +73,7 @@ func (p *poller) runRound(ctx context.Context) error {
 	}
 	assigned := p.getAssignment()
 	counts := countCopies(p.Network.Timing, assigned, inventories, p.getLedgerSize())
-	confirmed := confirmation{assignmentHash: assigned.hash}
+	confirmed := confirmation{assignmentHash: assigned.hash, polledAt: startTime}
 	for _, count := range counts {
 		if count.keeperCount >= assigned.getQuorum() {
 			confirmed.positions = append(confirmed.positions, count.Range)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -21,10 +22,12 @@ const (
 type confirmation struct {
 	assignmentHash protocol.Hash
 	positions      Ranges
+	// polledAt is when that poll began, by the wall clock, which also advances while the host is suspended. The file omits it.
+	polledAt time.Time
 }
 
 func readConfirmation(reader *codec.Reader) confirmation {
-	return confirmation{protocol.ReadHash(reader), readRanges(reader, math.MaxInt)}
+	return confirmation{assignmentHash: protocol.ReadHash(reader), positions: readRanges(reader, math.MaxInt)}
 }
 
 // storeConfirmation replaces the confirmation and its file, which serves a start on a full disk.
@@ -44,7 +47,9 @@ func (s *Service) storeConfirmation(next confirmation) error {
 // selectDeletable returns the part of positions that the keepers have confirmed, and that the node is not configured or assigned to hold.
 func (s *Service) selectDeletable(positions Ranges) Ranges {
 	assigned, confirmed := s.getAssignment(), s.confirmation.Load()
-	if !s.KeepsOnlyShare || confirmed.assignmentHash != assigned.hash {
+	// The keepers may have lost a range while this node was down or syncing. Only a full disk cannot wait for the next poll.
+	isExpired := time.Since(confirmed.polledAt).Abs() > s.mergeDepth+4*s.responseTimeout && !s.IsSpaceCritical()
+	if !s.KeepsOnlyShare || confirmed.assignmentHash != assigned.hash || isExpired {
 		return nil
 	}
 	// No node can verify the times of protocol version 1, so such entries are never downloaded and never deleted.

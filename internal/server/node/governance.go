@@ -5,6 +5,7 @@ import (
 	"crypto/ecdh"
 	"encoding/hex"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ func (n *node) CheckAvailability(current, next *protocol.Configuration) error {
 	if next.ProtocolVersion > protocol.LatestVersion+1 {
 		return fmt.Errorf("protocol_version is %d, but this node implements version %d: upgrade it first", next.ProtocolVersion, protocol.LatestVersion)
 	}
+	if err := n.checkRemovals(current, next); err != nil {
+		return err
+	}
 	// A node keeps connections to only some members, so it dials the others before it refuses.
 	if err := n.retryCheck(reachabilityTimeout, func() error { return governance.CheckAvailability(current, next, n.isAvailable) }); err != nil {
 		return err
@@ -45,22 +49,40 @@ func (n *node) CheckAvailability(current, next *protocol.Configuration) error {
 // listUnconfirmedSigners returns the signers whose node or key an epoch has replaced since their latest report.
 // It searches the epochs of the last signerhealth.MaxReportAge, beyond which a report counts as missing anyway.
 func (n *node) listUnconfirmedSigners() (signers []protocol.MemberIndex) {
-	head := n.state.GetHead()
-	earliestTime := n.network.GetSlotTime(head.Checkpoint.Slot).Add(-signerhealth.MaxReportAge)
-	for next := head.Configuration; next.Number > 0; {
-		endSlot := n.state.GetEpochEndSlot(next.Number - 1)
-		previous, err := n.network.GetEpoch(next.Number - 1)
-		if err != nil || n.network.GetSlotTime(endSlot).Before(earliestTime) {
-			break
-		}
-		for _, signer := range governance.ListReplacedSigners(previous.Configuration, next) {
-			if n.signerTracker.IsReportOutdated(signer, endSlot) {
+	for previous, next := range n.iterateRecentTransitions(signerhealth.MaxReportAge) {
+		for _, signer := range governance.ListReplacedSigners(previous, next) {
+			if n.signerTracker.IsReportOutdated(signer, n.state.GetEpochEndSlot(previous.Number)) {
 				signers = append(signers, signer)
 			}
 		}
-		next = previous.Configuration
 	}
 	return signers
+}
+
+// checkRemovals gives the keepers one merge depth to copy each epoch's last entries from its signers.
+func (n *node) checkRemovals(current, next *protocol.Configuration) error {
+	err := governance.CheckRemovals(current, current, next)
+	for previous := range n.iterateRecentTransitions(time.Duration(n.network.Timing.MergeDepthMs) * time.Millisecond) {
+		if previous.Number < current.Number {
+			err = cmp.Or(err, governance.CheckRemovals(previous, current, next))
+		}
+	}
+	return err
+}
+
+// iterateRecentTransitions yields each epoch that ended at most maxAge before the head, with its successor, from the latest on.
+func (n *node) iterateRecentTransitions(maxAge time.Duration) iter.Seq2[*protocol.Configuration, *protocol.Configuration] {
+	return func(yield func(previous, next *protocol.Configuration) bool) {
+		head := n.state.GetHead()
+		earliestTime := n.network.GetSlotTime(head.Checkpoint.Slot).Add(-maxAge)
+		for next := head.Configuration; next.Number > 0; {
+			previous, err := n.network.GetEpoch(next.Number - 1)
+			if err != nil || n.network.GetSlotTime(n.state.GetEpochEndSlot(previous.Number)).Before(earliestTime) || !yield(previous.Configuration, next) {
+				return
+			}
+			next = previous.Configuration
+		}
+	}
 }
 
 // retryCheck repeats check, and dials the unconnected peers, until it succeeds or timeout has passed.
