@@ -60,6 +60,8 @@ func (p *Plan) describeConflict(index int, attempt *client.Operation, field stri
 	}
 	advice := changedFileAdvice
 	switch {
+	case isUnpaid(attempt) && p.file.network.ProtocolVersion < protocol.Version4:
+		advice = "A retry " + ErrNeedsVersion4.Error()
 	case isUnpaid(attempt) && p.isRetriedByMessage(index):
 		advice = "This message has retried it, so a further retry needs a new MsgId"
 	case isUnpaid(attempt):

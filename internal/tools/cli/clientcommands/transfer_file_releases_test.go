@@ -197,6 +197,16 @@ func TestOnlyRowsWithAnIDAreSentBeforeVersion4(t *testing.T) {
 	expectOutput(t, newFileCommand(t, addIDs(formatRows("1"))), "final")
 }
 
+func TestCorrectedRowNamesTheVersionThatItsRetryNeeds(t *testing.T) {
+	ledger := startVersion3Ledger(t)
+	content := addIDs(formatRows("5000000"))
+	require.Equal(t, "rejected/AM04", formatStatuses(runFile(t, newFileCommand(t, content))))
+	send := newFileCommand(t, strings.Replace(content, ",5000000,", ",5,", 1)) + " --retry-rejected"
+	expectError(t, send, "A retry needs protocol version 4")
+	ledger.CommitActivation(protocol.Version4)
+	require.Equal(t, "final", formatStatuses(runFile(t, send)))
+}
+
 func TestRunThatSpansTheActivationChecksItsRows(t *testing.T) {
 	ledger := startVersion3Ledger(t)
 	payVariant := sync.OnceFunc(func() {
