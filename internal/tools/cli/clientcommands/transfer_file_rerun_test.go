@@ -58,6 +58,9 @@ func readBody(request *http.Request) string {
 // hideOperations makes node seem to lack the operations with ids, at a current checkpoint, until the first submission.
 func hideOperations(t *testing.T, node *apitest.Node, ids ...string) {
 	var hasCaughtUp atomic.Bool
+	t.Cleanup(func() {
+		require.True(t, hasCaughtUp.Load(), "expected a submission, but a look-up has revealed %v", ids)
+	})
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/transfers/bulk" {
 			hasCaughtUp.Store(true)
