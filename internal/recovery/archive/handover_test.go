@@ -60,7 +60,7 @@ func TestConfirmationExpiresWhileTheNodeCatchesUp(t *testing.T) {
 }
 
 func TestKeepersObtainASegmentThatIsSplitBetweenFormerAndNewHolders(t *testing.T) {
-	runClusterTest(t, true, 0, func(t *testing.T, c *testCluster) {
+	runClusterTest(t, true, 0, func(_ *testing.T, c *testCluster) {
 		c.setSpaceCritical(true)
 		keepers := ListKeepers(c.fixture.Genesis, c.nodes[0].Network.GetCurrentEpoch(), 0)
 		others := slices.DeleteFunc(slices.Clone(c.nodes[:]), func(node *testNode) bool { return slices.Contains(keepers, node.Self) })
