@@ -70,8 +70,9 @@ func TestOwnEntriesCloseTheGapsAcrossPowerLossAndPruning(t *testing.T) {
 		var points []*vfs.MemFS
 		store := f.chain.openStore(t, recordCrashPoints(f.fs, 40, &points))
 		f.recoverOwnEntries(t, store)
-		points = append(points, f.fs.CrashClone(vfs.CrashCloneCfg{}))
-		require.NoError(t, store.Close())
+		lastPoint := f.fs.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, store.Close()) // Until then, background writes append to points.
+		points = append(points, lastPoint)
 		require.Greater(t, len(points), 3)
 		expected := f.chain.buildExpectedState(t, len(f.chain.commits))
 		for _, point := range points {

@@ -112,7 +112,7 @@ func TestRowsWaitForTheirManifestAlsoIfThatExpires(t *testing.T) {
 
 // A node that lost its disk knows only the paid rows, so unused IDs can precede them.
 func TestDeletedRowsDoNotMoveAPaidRowToAnUnusedID(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingEverySlot() // The checkpoint must stay current during the search of all row IDs.
 	var plan struct{ Results []paymentfile.Result }
 	if err := json.Unmarshal([]byte(expectOutput(t, newFileCommand(t, payrollHeader+payrollRows)+" --dry-run --json")), &plan); err != nil {
 		t.Fatal(err)
