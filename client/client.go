@@ -320,6 +320,9 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
+		if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {
+			urlErr.URL, _, _ = strings.Cut(urlErr.URL, "?") // The query of a look-up has up to 6 KB of IDs.
+		}
 		return nil, err
 	}
 	if response.StatusCode/100 == 2 {
