@@ -78,6 +78,7 @@ type rowSequencer struct {
 	orderedRequests []*orderedRequest
 	sequences       []*sequence // Those with a pending row.
 	sequenceCount   uint64      // The number of sequence IDs since the start.
+	shared          sharedSequence
 }
 
 // recordResolver ends the records that have an outcome, and requests the entries of those that have passed.

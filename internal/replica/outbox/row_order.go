@@ -97,6 +97,7 @@ func (s *rowSequencer) startRequest(request *orderedRequest) {
 			row.isTrailingRepeat = true
 		}
 	}
+	s.recordRepeats(request)
 	if s.releaseRequest(request, s.findMinOrderedIndex); len(request.rows) > 0 {
 		s.orderedRequests = append(s.orderedRequests, request)
 	}
@@ -104,6 +105,8 @@ func (s *rowSequencer) startRequest(request *orderedRequest) {
 
 // releaseRows gives the router the held rows that may leave now.
 func (s *rowSequencer) releaseRows() {
+	s.shared.isReleasing = true
+	defer func() { s.shared.isReleasing, s.shared.isBatchOpen = false, false }()
 	getMinOrderedIndex := sync.OnceValue(s.findMinOrderedIndex)
 	s.orderedRequests = slices.DeleteFunc(s.orderedRequests, func(request *orderedRequest) bool {
 		s.releaseRequest(request, getMinOrderedIndex)
@@ -166,6 +169,11 @@ func (s *rowSequencer) releaseBatch(request *orderedRequest) {
 		s.clearHolder(row)
 	}
 	if request.sequence.isFinished() {
+		if request.sequence = nil; hasSequences {
+			request.sequence = s.selectSharedSequence(request)
+		}
+	}
+	if request.sequence == nil {
 		if !hasSequences || len(rows) == len(request.rows) {
 			s.sendRows(rows, nil)
 			request.trimRows()
@@ -183,16 +191,22 @@ func (s *rowSequencer) clearHolder(row *record) {
 }
 
 // sendRows makes the router sign those of rows that the node still sends as one batch. sequence may be nil.
-func (s *rowSequencer) sendRows(rows []*record, sequence *protocol.Sequence) {
-	operations := make([]protocol.Operation, 0, len(rows))
+func (s *rowSequencer) sendRows(rows []*record, sequence *protocol.Sequence) (isSent bool) {
+	s.shared.isBatchOpen = false
+	operations := s.appendSendable(make([]protocol.Operation, 0, len(rows)), rows)
+	if len(operations) > 0 {
+		s.effects.Items = append(s.effects.Items, Item{rows: operations, sequence: sequence})
+	}
+	return len(operations) > 0
+}
+
+func (s *rowSequencer) appendSendable(operations []protocol.Operation, rows []*record) []protocol.Operation {
 	for _, row := range rows {
 		if s.isSendable(row) {
 			operations = append(operations, *row.operation)
 		}
 	}
-	if len(operations) > 0 {
-		s.effects.Items = append(s.effects.Items, Item{rows: operations, sequence: sequence})
-	}
+	return operations
 }
 
 // isSendable reports whether row can still execute before its expiry. The later rows do not wait for any other.

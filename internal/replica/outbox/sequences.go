@@ -53,8 +53,12 @@ func (s *rowSequencer) appendBatch(target *sequence, rows []*record) {
 	for _, row := range rows {
 		row.sequence = target
 	}
+	if s.extendOpenBatch(target, rows) {
+		return
+	}
 	target.batches, target.nextIndex = append(target.batches, sequenceBatch{rows: rows}), target.nextIndex+1
-	s.sendRows(rows, new(target.getExtension(len(target.batches)-1)))
+	isSent := s.sendRows(rows, new(target.getExtension(len(target.batches)-1)))
+	s.shared.isBatchOpen = isSent && s.shared.isReleasing && target == s.shared.sequence
 }
 
 // markDeferredBatches sets sequenceBatch.isDeferred for the batches in the blocks of diff. If the machine has skipped
