@@ -55,7 +55,8 @@ func (s *Selector) newAcknowledgmentCheck(state State) func(*dag.Block) bool {
 }
 
 // GetRepairTime returns when the missing blocks of round are requested: once they are late, and the next round has started.
+// Blocks that have grown take longer, and their needless repairs would add half as many bytes again.
 func (s *Selector) GetRepairTime(networkDelayBound time.Duration, round protocol.Round) time.Time {
 	slotDuration := s.Network.GetSlotDuration()
-	return s.GetStartTime(round.LastSlot).Add(max(networkDelayBound+transferMargin, time.Duration(round.GetStride())*slotDuration+slotDuration/2))
+	return s.GetStartTime(round.LastSlot).Add(s.strides.growthDelay + max(networkDelayBound+transferMargin, time.Duration(round.GetStride())*slotDuration+slotDuration/2))
 }

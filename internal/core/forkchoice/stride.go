@@ -21,6 +21,8 @@ const (
 	// spreadPerByte is how much later than at the median node a block arrives at the last one. Blocks that arrive
 	// sooner than it predicts prove faster links, so the spread is at most half of the measured delay.
 	spreadPerByte = 60 * time.Nanosecond
+	// maxOrdinarySizeBytes is the size that transferMargin covers.
+	maxOrdinarySizeBytes = 2 << 20
 	// The latest blocks of sizeSampleCount producers give the median size, and the latest delaySampleCount of those the median delay.
 	sizeSampleCount  = 35
 	delaySampleCount = 21
@@ -31,6 +33,8 @@ type strideState struct {
 	samples map[protocol.MemberIndex]blockSample
 	// medianDelay includes the spread to the last node.
 	medianDelay time.Duration
+	// growthDelay is the time that the median block needs for its bytes above maxOrdinarySizeBytes.
+	growthDelay time.Duration
 	// final is the block from which the schedule was computed.
 	final *dag.Block
 }
@@ -103,6 +107,7 @@ func (s *Selector) updateMedianDelay() {
 	medianDelay := max(0, computeMedian(delaySamples, func(sample blockSample) time.Duration { return sample.delay }))
 	latestSizeBytes := computeMedian(sizeSamples, func(sample blockSample) uint32 { return sample.sizeBytes })
 	s.strides.medianDelay = medianDelay + min(time.Duration(latestSizeBytes)*spreadPerByte, medianDelay/2)
+	s.strides.growthDelay = time.Duration(max(0, int(latestSizeBytes)-maxOrdinarySizeBytes)) * spreadPerByte
 }
 
 func computeMedian[Value cmp.Ordered](samples []blockSample, getValue func(blockSample) Value) Value {

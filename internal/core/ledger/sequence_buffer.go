@@ -16,8 +16,14 @@ import (
 // bufferedBatchChargeBytes far exceeds the memory of a key. It bounds tableBufferedBatches, which each chain block scans.
 const bufferedBatchChargeBytes = 8 << 10
 
-// bufferPool bounds tableBufferedBatches.
+// bufferPool bounds tableBufferedBatches at the default capacity.
 var bufferPool = memoryPool{tableBufferBytes, 64 << 20, 2}
+
+func (e *execution) getBufferPool() memoryPool {
+	pool := bufferPool
+	pool.capacityBytes = int64(e.layer.Configuration.Parameters.ScaleLimit(int(pool.capacityBytes)))
+	return pool
+}
 
 // BufferedBatch is an early batch with the block that holds it.
 type BufferedBatch struct {
@@ -106,7 +112,7 @@ func (e *execution) removeBufferedBatch(key string) {
 	delete(e.layer.bufferedEncodings, key)
 	if value := e.layer.Records.GetValue(tableBufferedBatches, key); value != "" {
 		e.setValue(tableBufferedBatches, key, "")
-		e.chargeMemory(bufferPool, decodeMemberKey(key), -decodeBufferedRecord(value).chargeBytes)
+		e.chargeMemory(e.getBufferPool(), decodeMemberKey(key), -decodeBufferedRecord(value).chargeBytes)
 	}
 }
 
@@ -142,7 +148,7 @@ func (e *execution) storeMemberBatches(keys []string) {
 		}
 		record := bufferedRecord{batch.Block.Hash, batch.Digest, bufferedBatchChargeBytes + batch.GetSizeBytes()}
 		for ; lastIndex >= index; lastIndex-- {
-			if e.chargeMemory(bufferPool, member, record.chargeBytes) {
+			if e.chargeMemory(e.getBufferPool(), member, record.chargeBytes) {
 				e.setValue(tableBufferedBatches, key, record.encodeValue())
 				e.layer.bufferedEncodings[key] = slices.Clone(batch.Encoded)
 				e.layer.Buffered = append(e.layer.Buffered, batch)

@@ -17,7 +17,7 @@ const (
 	sequenceLifetimeMs = 30_000
 	// sequenceChargeBytes far exceeds the memory of a key. It bounds tableSequences, which each chain block scans.
 	sequenceChargeBytes = 2 << 10
-	// MaxResumedOperationCount bounds the buffered operations that one chain block executes. Later blocks take the remainder.
+	// MaxResumedOperationCount bounds the buffered operations that one chain block executes at the default capacity. Later blocks take the remainder.
 	MaxResumedOperationCount = 40_000
 	sequenceKeySizeBytes     = 2 + len(protocol.SequenceID{})
 )
@@ -113,7 +113,7 @@ func (e *execution) exceedsSequenceLifetime(slot protocol.Slot) bool {
 func (e *execution) resumeDueBatches() error {
 	blockOutcomeCount, operationCount := len(e.layer.Outcomes), 0
 	for _, key := range e.listBufferKeys() {
-		if operationCount+protocol.MaxBatchOperationCount > MaxResumedOperationCount {
+		if operationCount+protocol.MaxBatchOperationCount > e.layer.Configuration.Parameters.ScaleLimit(MaxResumedOperationCount) {
 			break
 		}
 		precedingCount := e.layer.Records.countPrecedingBatches(key)

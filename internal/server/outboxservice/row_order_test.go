@@ -241,3 +241,26 @@ func TestRequestThatRepeatsASingleTransferDoesNotWaitForIt(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsThatRepeatEachOthersRowsStopWaitingForThem(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *cluster, own *fixture) {
+		rows := own.newOrderedRows(12)
+		own.submitOperations(rows[0], rows[1])
+		own.submitOperations(rows[2], rows[1], rows[3]) // It waits for rows[1], and starts the sharing.
+		for range 4 {
+			c.commitBlock(c.takeBatches())
+		}
+		require.Contains(t, c.ledger.entries, rows[3].GetKey())
+
+		own.submitOperations(rows[4], rows[5], rows[6])
+		own.submitOperations(rows[7], rows[5], rows[8])
+		own.submitOperations(rows[9], rows[8], rows[10], rows[4], rows[11])
+		c.commitBlock(nil)
+		batches := c.takeBatches()
+		slices.Reverse(batches)
+		require.EqualValues(t, len(rows), c.commitBlock(batches).Checkpoint.LedgerSize)
+		for index := 4; index < len(rows); index++ {
+			require.EqualValues(t, index, c.ledger.entries[rows[index].GetKey()].Position)
+		}
+	})
+}

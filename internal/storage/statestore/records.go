@@ -73,7 +73,7 @@ func (r *ChainRecord) appendTo(buffer []byte) []byte {
 
 func readChainRecord(reader *codec.Reader) (r ChainRecord) {
 	if recordType := reader.ReadUint("record type"); recordType == resumingChainRecordType {
-		r.resumed = codec.ReadList(reader, "resumed batch count", ledger.MaxResumedOperationCount, readResumedBatch)
+		r.resumed = codec.ReadList(reader, "resumed batch count", ledger.MaxResumedOperationCount*protocol.MaxCapacityPerSecond/protocol.DefaultCapacityPerSecond, readResumedBatch)
 	} else if recordType != chainRecordType {
 		reader.Fail("record type is %d, expected %d", recordType, chainRecordType)
 	}

@@ -77,7 +77,7 @@ func (r *replayer) addEntry(entry ledger.Entry) error {
 	parameters := &r.head.Configuration.Parameters
 	maxBlockCount := parameters.ScaleLimit(protocol.BlockLimitFactor * parameters.MaxBlockOperations)
 	if r.head.Configuration.IsVersion4() {
-		maxBlockCount += ledger.MaxResumedOperationCount
+		maxBlockCount += parameters.ScaleLimit(ledger.MaxResumedOperationCount)
 	}
 	r.maxEntryCount = max(r.maxEntryCount, parameters.ScaleLimit(parameters.MaxMergesetOperations)+maxBlockCount)
 	if len(r.pending) >= r.maxEntryCount && len(r.pending) >= r.maxEntryCount+min(r.countTimeouts(), ledger.MaxTimeoutsPerBlock) {
