@@ -32,6 +32,18 @@ func (c *prefetchCursor) advanceOperation(target *branch) {
 	c.executedCount++
 }
 
+// skipOperations passes count operations that are not executed. It prefetches only a window that extends beyond them.
+func (c *prefetchCursor) skipOperations(target *branch, count int) {
+	for ; count > 0; count-- {
+		if c.executedCount%PrefetchWindowSize == 0 {
+			if window := c.takeWindow(); count < len(window) {
+				target.prefetchOperations(window[count:])
+			}
+		}
+		c.executedCount++
+	}
+}
+
 // takeWindow returns the next PrefetchWindowSize operations, or fewer at the end.
 func (c *prefetchCursor) takeWindow() []*protocol.Operation {
 	window := c.window[:0]

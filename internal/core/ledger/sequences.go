@@ -74,8 +74,8 @@ func (e *execution) executeOrDeferBatch(block *protocol.Block, batch *protocol.B
 	nextIndex := e.layer.Records.GetNextBatchIndex(batch.Member, sequence.ID)
 	if sequence.Index > nextIndex && !sequence.IsDue {
 		e.addEarlyBatch(encodeBufferKey(key, sequence.Index), BufferedBatch{batch, block})
+		e.cursor.skipOperations(e.branch, len(batch.Operations))
 		for range batch.Operations {
-			e.cursor.advanceOperation(e.branch)
 			e.layer.Outcomes = append(e.layer.Outcomes, protocol.OutcomeDeferred)
 		}
 		return nil
