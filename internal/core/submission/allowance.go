@@ -26,6 +26,8 @@ const (
 	// and at least nine tenths of the governed capacity. The node's own cores say nothing about those of the signers.
 	headroomFactor = 1.5
 	peakLoadFactor = 4.5
+	// growthTime is how long blocks need to grow after a step. The load above the default capacity waits for that, which is no overload.
+	growthTime = 2 * time.Second
 	// An overload disproves the assumed capacity. Its service rate starts at no less than initialShare of it.
 	initialShare = 0.6
 	// An overload ends limitHoldTime after the window's usage was last above lastingUsage. Members that obey
@@ -124,6 +126,9 @@ func (r *Router) updateAllowance(now time.Time) {
 		windowSeconds += fullLinkLatency.Seconds()
 	}
 	windowCost := max(1, capacity*windowSeconds)
+	if !wasOverloaded && capacityRatio > 1 {
+		windowCost += peakLoadFactor * minCapacity * (1 - 1/capacityRatio) * growthTime.Seconds()
+	}
 	getUsage := func(backlog, load float64) float64 { return (backlog + load*pacingTime.Seconds()) / windowCost }
 	allowance.WindowUsage = getUsage(backlog, load)
 	// While finality keeps up, resent operations have only met a slow producer, and do not stand for other members'.
