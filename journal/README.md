@@ -25,6 +25,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Block limits](block-limits.md)
 - [The base block limit of version 4](base-block-limit.md)
 - [One governed capacity](governed-capacity.md)
+- [One sequence for requests that repeat each other's rows](shared-sequence.md)
+- [The data path of every node](data-path.md)
 - [The node's clock](node-clock.md)
 - [One replica for the node and the simulator](replica.md)
 
