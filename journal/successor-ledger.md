@@ -27,3 +27,18 @@ Rejected IDs are refused too, because their retry may have paid. Open reservatio
 
 An undated ID costs a binary search in the file, about 30 reads with a billion old entries. A start hashes the whole file, and the audit sorts it in memory.
 We have measured none of this at that size. Equal payments under new IDs are not compared across the two ledgers, and policies must be set again.
+
+## An independent test
+
+An operator followed the manual with the Debian package: 8 members, a secondary, a removed member, two issuers, a changed committee, and 3 of 7 signers killed under load.
+On the successor, all 1,940 final transfers got 410 through the coalescing Go client, and the 260 without an outcome paid once, also at a reinstated member.
+A successor's successor and the successor of a 0.3.0 ledger refused their old IDs and files too. These were wrong:
+
+| Finding | Correction |
+|---|---|
+| A repeated return got a retryable 404 for its original, a pacs.004 a bare `NOOR`, and a search for a paid UETR an empty page. | The first and the last get 410. The other responses name the preceding ledger. |
+| One old ID that was dated ahead made other nodes refuse the member's governance actions, such as the revocation of a stolen key. | Those are exempt. |
+| The manual exported before it stopped the signers, and a signer without a key file could not start to export again. | Signers restart with an unregistered key, and then export. |
+| Destroying keys does not recall votes, so a returning signer can complete one more certificate. We reasoned this, and did not reproduce it. | Later entries are void by agreement, and the old nodes are isolated. |
+| Nothing told a creditor to read its last events, which the successor lacks. | A step. |
+| The command of 0.1.0 paid files of 0.2.0 and 0.3.0 again, since only the comparison of equal payments stops it. | Open. Refusing its form of request would also refuse other clients' bulk requests with UETRs. |

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"encoding/binary"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,14 @@ import (
 
 const successorPayroll = `printf 'debit_account,creditor,credit_account,amount,currency\nusd,member-003,usd,7,USD\n' > payroll.csv
 lindqvist transfer --file payroll.csv --reference payroll-1`
+
+const successorReturnMessage = `cat > return.xml <<END
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10"><PmtRtr>
+<GrpHdr><MsgId>M-1</MsgId><CreDtTm>2020-01-26T08:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+<TxInf><RtrId>R-1</RtrId><OrgnlUETR>$UETR</OrgnlUETR><RtrdIntrBkSttlmAmt Ccy="USD">1.00</RtrdIntrBkSttlmAmt><RtrRsnInf><Rsn><Cd>AM09</Cd></Rsn></RtrRsnInf></TxInf>
+</PmtRtr></Document>
+END
+lindqvist transfer --file return.xml`
 
 // Two of five signers are lost. Three remaining members and a new one found the successor.
 func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
@@ -36,6 +46,10 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 		return client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: creditor, CreditAccount: "usd", Amount: amount, Currency: "USD"}
 	}
 	paid, reserved, pending := newTransfer("member-001", "10"), newTransfer("member-002", "20"), newTransfer("member-001", "1")
+	oldReturn := "lindqvist transfer return member-000/" + paid.ID + " --amount 1 --reason AM09 --id " + uuid.NewString()
+	datedAheadID := uuid.Must(uuid.NewV7())
+	copy(datedAheadID[:6], binary.BigEndian.AppendUint64(nil, uint64(time.Now().Add(30*time.Minute).UnixMilli()))[2:])
+	old[0].runScript(0, "lindqvist account open second --currency USD --id "+datedAheadID.String())
 	old[2].runScript(0, "lindqvist account policy usd --incoming require_acceptance")
 	old[0].runScript(0, successorPayroll)
 	_, err := old[0].client.SubmitTransfer(t.Context(), reserved, client.Options{})
@@ -46,12 +60,22 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	})
 	_, err = old[0].client.SubmitTransfer(t.Context(), paid, client.Options{Wait: true})
 	require.NoError(t, err)
+	old[1].runScript(0, "lindqvist transfer show --wait member-000/"+paid.ID+"; "+oldReturn)
 	old[3].process.Stop(t, os.Interrupt)
 	old[4].process.Stop(t, os.Interrupt)
 	_, err = old[0].client.SubmitTransfer(t.Context(), pending, client.Options{})
 	require.NoError(t, err)
 	old[0].waitForStatus("state stalled", func(status client.StatusReport) bool { return status.State == client.NodeStalled })
+	old[0].runScript(0, successorManual.findBlock("export-epochs"))
+	for _, o := range old[:3] {
+		o.process.Stop(t, os.Interrupt)
+		o.process = nil
+		o.runScript(0, successorManual.findBlock("keygen rotate"))
+		o.startNode()
+		o.waitForStatus("the signer has no valid key", func(status client.StatusReport) bool { return strings.Contains(status.Reason, "the consensus key is") })
+	}
 	old[0].runScript(0, successorManual.findBlock("audit export"))
+	devnettest.RequireText(t, old[0].runScript(0, "lindqvist transfer show "+paid.ID), "final")
 
 	var founders []*operator
 	for index, previous := range old[:4] {
@@ -65,7 +89,7 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 		o.runBlock("keygen --member")
 		founders = append(founders, o)
 	}
-	old[0].sendFiles(founders, "ledger.export")
+	old[0].sendFiles(founders, "ledger.export", "closing-epochs.json")
 	for _, o := range founders {
 		o.sendFiles(founders, o.Member+".descriptor.json")
 	}
@@ -76,7 +100,8 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 		require.Equal(t, founders[0].runBlock("genesis show"), o.runBlock("genesis show"))
 		o.runBlock("init --api-listen-address")
 	}
-	debtor := founders[0]
+	debtor, creditor := founders[0], founders[1]
+	devnettest.RequireText(t, debtor.runBlock("genesis show"), "Member member-003 is suspended")
 	devnettest.RequireText(t, string(readFile(t, debtor.directory, "closing", "open-reservations.csv")), reserved.ID+",member-000,usd,member-002,usd,20.00,USD")
 	devnettest.RequireText(t, string(readFile(t, debtor.directory, "closing", "account-policies.csv")), "member-002,usd,require_acceptance,600")
 	devnettest.RequireText(t, debtor.runScript(1, "mv predecessor-ids moved; trap 'mv moved predecessor-ids' EXIT; lindqvist node --config node.toml"), "IDs of the preceding ledger")
@@ -95,9 +120,13 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 		_, err = debtor.client.SubmitTransfer(t.Context(), transfer, client.Options{Wait: true})
 		requirePredecessorProblem(err)
 	}
-	for _, script := range []string{successorPayroll, "lindqvist transfer cancel " + paid.ID, "lindqvist transfer show " + paid.ID} {
+	for _, script := range []string{successorPayroll, "lindqvist transfer cancel " + paid.ID, "lindqvist transfer show " + paid.ID, "lindqvist transfer find " + paid.ID} {
 		devnettest.RequireText(t, debtor.runScript(0, "! ("+script+")"), "of the preceding ledger")
 	}
+	creditor.waitUntilReady()
+	devnettest.RequireText(t, creditor.runScript(1, oldReturn), client.CodeIDOfPredecessor)
+	devnettest.RequireText(t, creditor.runScript(1, "lindqvist transfer show member-000/"+paid.ID), "can be on a preceding ledger")
+	devnettest.RequireText(t, creditor.runScript(1, successorReturnMessage, "UETR="+paid.ID), "may have executed there")
 	results, err := debtor.client.SubmitTransfers(t.Context(), []client.TransferRequest{paid, pending}, client.Options{Wait: true})
 	require.NoError(t, err)
 	requirePredecessorProblem(results[0].Error)
@@ -105,6 +134,13 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 
 	debtor.runScript(0, "lindqvist audit export --output successor.export; lindqvist audit --genesis genesis.json --closing-dir second successor.export")
 	devnettest.RequireText(t, string(readFile(t, debtor.directory, "second", "closing-balances.csv")),
-		"member-000,usd,USD,82.00", "member-001,usd,USD,11.00", "member-002,usd,USD,0.00", "member-003,usd,USD,7.00")
+		"member-000,usd,USD,83.00", "member-001,usd,USD,10.00", "member-002,usd,USD,0.00", "member-003,usd,USD,7.00")
+
+	// The ID of this action is older than datedAheadID, so creditor cannot prove that it is new.
+	debtor.runScript(0, `lindqvist governance list --json > state.json; lindqvist governance revoke-payment-key --key "$KEY" --state state.json --output action.json`)
+	debtor.sendFiles([]*operator{creditor}, "action.json")
+	creditor.runScript(0, "lindqvist governance submit action.json")
+	debtor.waitForStatus("the revocation", func(status client.StatusReport) bool { return status.PaymentProblem != "" })
+	devnettest.RequireText(t, debtor.runScript(0, "lindqvist status | grep Submissions || true"), "cannot pay")
 	successorManual.requireAllBlocksRun()
 }

@@ -53,8 +53,12 @@ func (p *parser) findOriginal(source *iso20022.Payment, candidates *[]client.Ope
 			return nil, err
 		}
 	}
-	return nil, missingOriginalError{iso20022.NewError("NOOR", "this node has no transfer that %s can %s with the reference %.40q and every other stated identifier, date, account and agent",
-		p.network.Member, p.getKind(), references[0])}
+	predecessorNote := ""
+	if p.network.FirstGenesisHash != "" {
+		predecessorNote = "; if it is on a preceding ledger, this transaction may have executed there"
+	}
+	return nil, missingOriginalError{iso20022.NewError("NOOR", "this node has no transfer that %s can %s with the reference %.40q and every other stated identifier, date, account and agent%s",
+		p.network.Member, p.getKind(), references[0], predecessorNote)}
 }
 
 // searchOriginal returns nil if no transfer with reference matches source.

@@ -108,6 +108,10 @@ func (s *submissionService) buildLinked(findOriginal stateFinder, kind protocol.
 	if err != nil {
 		return operation, err
 	}
+	id, _ := operationbuilder.ParseID(fields.ID) // ParseOriginalKey has checked it.
+	if err := s.checkPredecessorID(protocol.OperationKey{Member: s.Self, ID: id}); err != nil {
+		return operation, err
+	}
 	if kind.IsDecision() {
 		findOriginal = s.preferOpenReservation(findOriginal)
 	}

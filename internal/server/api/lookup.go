@@ -65,6 +65,9 @@ func (s *queryService) findState(key protocol.OperationKey) (outbox.State, error
 	}
 	problem := newProblem(http.StatusNotFound, client.CodeNotFound, "this node knows no operation %s of %s up to ledger size %d; that does not mean that it failed",
 		key.ID, s.getMemberName(key.Member), head.Checkpoint.LedgerSize)
+	if key.Member != s.Self && s.PredecessorIDs != nil {
+		problem.Detail += ", and it can be on a preceding ledger"
+	}
 	return state, s.describeAbsence(key, problem, err, s.describeCheckpoint(head, isCurrent))
 }
 

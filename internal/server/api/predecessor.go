@@ -38,9 +38,13 @@ func (c *Config) addPredecessorErrors(rowErrors map[int]error, operations []prot
 	return allErrors
 }
 
-// checkPredecessorBatch refuses all of batch if checkPredecessorID fails for one operation.
+// checkPredecessorBatch refuses all of batch if checkPredecessorID fails for one operation. It exempts another member's governance
+// action, which pays nothing, so that a member without a node can always revoke its keys.
 func (c *Config) checkPredecessorBatch(batch *protocol.Batch) error {
 	for index := range batch.Operations {
+		if batch.Member != c.Self && batch.Operations[index].Kind == protocol.KindGovernance {
+			continue
+		}
 		if err := c.checkPredecessorID(batch.Operations[index].GetKey()); err != nil {
 			return err
 		}

@@ -188,6 +188,11 @@ func (s *queryService) readSearchPage(ctx context.Context, query client.SearchQu
 	}
 	unindexed = slices.DeleteFunc(unindexed, func(state outbox.State) bool { return listedKeys[state.Operation.GetKey()] })
 	states = append(unindexed, states...)
+	if id, isID := parseIDReference(query.Reference); isID && len(states) == 0 && cursor == nil && debtor == s.Self {
+		if err := s.checkPredecessorID(protocol.OperationKey{Member: s.Self, ID: id}); err != nil {
+			return page, err
+		}
+	}
 	page = client.SearchPage{Checkpoint: s.describeCheckpoint(found.Head, isCurrent), LacksMemoKey: s.Keyring.LacksAnyKey()}
 	if found.NextCursor != nil {
 		page.NextCursor = strconv.FormatUint(*found.NextCursor, 10)

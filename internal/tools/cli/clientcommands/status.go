@@ -40,6 +40,8 @@ func describeStatus(status *client.StatusReport) []field {
 	submissions := "accepted"
 	if status.IsRefusingSubmissions || status.State == client.NodeSyncing {
 		submissions = "refused"
+	} else if status.PaymentProblem != "" {
+		submissions = "this node cannot pay: " + status.PaymentProblem
 	}
 	finality, dag := &status.Finality, &status.DAG
 	signers := fmt.Sprintf("%d of %d reachable, quorum %d", finality.ReachableSignerCount, finality.SignerCount, finality.Quorum)

@@ -133,6 +133,11 @@ func printGenesis(output io.Writer, genesis *protocol.Genesis) error {
 		fmt.Fprintf(table, "%s\t%s\t%q\t%t\t%t\t%s\n", member.Name, member.Region, member.Address, member.IsProducer, member.IsSigner, member.Keys.Administration)
 	}
 	fmt.Fprintln(table)
+	for _, member := range genesis.Configuration.Members {
+		if member.State != protocol.MemberActive {
+			fmt.Fprintf(table, "Member %s is %s.\n", member.Name, member.State)
+		}
+	}
 	for _, predecessor := range genesis.Predecessors {
 		fmt.Fprintf(table, "Succeeds the ledger %s, closed at %d entries with the log root %s.\n", predecessor.GenesisHash, predecessor.LedgerSize, predecessor.LogRoot)
 	}
