@@ -73,6 +73,7 @@ func runClusterTest(t *testing.T, keepsOnlyShare bool, blockCount int, run func(
 			}
 			c.startNode(member, node, node.memory, keepsOnlyShare)
 		}
+		synctest.Wait() // Otherwise the services' first round may or may not find entries.
 		c.commitBlocks(blockCount)
 		run(t, c)
 	})
