@@ -2,6 +2,7 @@ package faulttest
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"reflect"
 	"strings"
@@ -17,16 +18,28 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
-// The two members without a role, which alone keep all history. They hold whole blocks, because the ledger has protocol version 3.
+// The two members without a role, which alone have no retention period.
 const (
 	holderIndex = signerCount + iota
 	creditorIndex
 )
 
-func startClusterWithPruningSigners(t *testing.T) *cluster {
+// runOnVersions3And4 runs test on protocol version 3, where the members without a role hold whole blocks, and on version 4, where they are subscribers.
+func runOnVersions3And4(t *testing.T, test func(t *testing.T, version uint32)) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	for _, version := range []uint32{protocol.Version3, protocol.Version4} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			t.Parallel()
+			test(t, version)
+		})
+	}
+}
+
+func startClusterWithPruningSigners(t *testing.T, version uint32) *cluster {
 	timing := protocol.GetDefaultTiming()
 	timing.MergeDepthMs, timing.EpochGraceMs = 4000, 4000
-	c := startCluster(t, devnet.Layout{NodeCount: creditorIndex + 1, ProtocolVersion: protocol.Version3, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
+	c := startCluster(t, devnet.Layout{NodeCount: creditorIndex + 1, ProtocolVersion: version, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
 		switch file.Member {
 		case devnet.GetMemberName(holderIndex):
 		case devnet.GetMemberName(creditorIndex):
@@ -77,9 +90,11 @@ func (c *cluster) requireCredits(t *testing.T, credits []client.Result) {
 }
 
 func TestNodeThatKeepsAllHistoryReplaysFromAMemberWithoutARole(t *testing.T) {
-	testtier.RequireFull(t)
-	t.Parallel()
-	c := startClusterWithPruningSigners(t)
+	runOnVersions3And4(t, checkHistoryIsCompleteAfterAnOutage)
+}
+
+func checkHistoryIsCompleteAfterAnOutage(t *testing.T, version uint32) {
+	c := startClusterWithPruningSigners(t, version)
 	c.sendTransfer(t, 1, 2)
 	c.readLedger(t, creditorIndex, 1)
 	credits := c.payStoppedCreditor(t)
@@ -92,16 +107,20 @@ func TestNodeThatKeepsAllHistoryReplaysFromAMemberWithoutARole(t *testing.T) {
 }
 
 func TestNodeWarnsOfAGapUntilItHasBackfilledItsCreditsAndMemos(t *testing.T) {
-	testtier.RequireFull(t)
-	t.Parallel()
-	c := startClusterWithPruningSigners(t)
+	runOnVersions3And4(t, checkGapWarningAndBackfill)
+}
+
+func checkGapWarningAndBackfill(t *testing.T, version uint32) {
+	c := startClusterWithPruningSigners(t, version)
 	credits := c.payStoppedCreditor(t)
 	requireNoError(t, os.RemoveAll(c.Nodes[creditorIndex].DataDirectory))
 	c.killNodes(t, holderIndex)
 	c.startNodes(t, creditorIndex)
 	status := c.waitForStatus(t, creditorIndex, isReady)
 	c.startNodes(t, holderIndex)
-	devnettest.RequireText(t, strings.Join(status.Warnings, "\n"), "has a gap of 21 ledger entries")
+	if version == protocol.Version3 { // On version 4, the signers' archives can fill the gap before the node is ready.
+		devnettest.RequireText(t, strings.Join(status.Warnings, "\n"), "has a gap of 21 ledger entries")
+	}
 	c.waitForStatus(t, creditorIndex, func(status client.StatusReport) bool { return len(status.History.MemberGaps)+len(status.Warnings) == 0 })
 	c.requireCredits(t, credits)
 	c.killNodes(t, holderIndex, creditorIndex)
