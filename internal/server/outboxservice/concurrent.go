@@ -13,7 +13,7 @@ import (
 func (s *Service) SubmitConcurrently(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions, report func(index int, result outbox.Result), flush func()) {
 	waitCtx, cancel := context.WithTimeout(ctx, options.WaitTimeout)
 	defer cancel()
-	results, synced := s.admitOperations(operations, options, false)
+	results, synced := s.admitOperations(ctx, operations, options, false)
 	unreported := make([]int, len(results))
 	for index := range unreported {
 		unreported[index] = index

@@ -16,7 +16,7 @@ import (
 // fsync with one result for each. An ExpiresAtMs of 0 selects the default. The outcomes are those of
 // the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
-	results, synced := s.admitOperations(operations, options, true)
+	results, synced := s.admitOperations(ctx, operations, options, true)
 	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
 }
 
@@ -27,10 +27,11 @@ func (s *Service) CheckFairShare() (err error) {
 }
 
 // admitOperations returns the signal of the fsync after which the unresolved results may be reported.
-func (s *Service) admitOperations(operations []protocol.Operation, options outbox.SubmitOptions, isOrdered bool) ([]outbox.Result, outbox.Signal) {
+func (s *Service) admitOperations(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions, isOrdered bool) ([]outbox.Result, outbox.Signal) {
 	var submission *outbox.Submission
+	refusal := cmp.Or(options.Refusal, s.waitForStoredEpoch(ctx))
 	s.runStep(func() {
-		if submission = s.machine.BeginSubmission(operations, options.Refusal); options.MayPredateVersion4 {
+		if submission = s.machine.BeginSubmission(operations, refusal); options.MayPredateVersion4 {
 			s.machine.MarkAsVersion3(submission)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,6 +91,7 @@ type Service struct {
 	logWrites     writemonitor.Monitor
 	delivery      deliveryMonitor
 	signing       externalSigning
+	appliedEpoch  atomic.Uint32 // That of the last commit that the machine has received.
 
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
@@ -140,6 +142,7 @@ func Open(config Config) (*Service, error) {
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
 	}
+	s.appliedEpoch.Store(config.Store.GetHead().Configuration.Number)
 	s.openExternalSigning()
 	s.monitor, s.receivedMessages = newPaymentMonitor(&s.config), make(chan []receivedMessage, 1)
 	var err error
