@@ -58,7 +58,7 @@ full block, less than a transfer between two IBANs with a fingerprint and no mem
 | The same with 2,000 bytes | 2.4 s | 18.2 s, 221% resent |
 
 We had assumed that only attackers send large cores. Every signing client of release 0.3.0 does. A router that knew the limit would avoid the resends, but 41 MB would still take over 7 s
-(calculated). The limit would not protect a link of 20 Mbit/s either, so it is not a rule. The block's byte limit bounds the core, and the header's exact size bounds decompression.
+(calculated). The limit would not protect a link of 20 Mbit/s either, so it is not a rule ([confirmed with subscribers](subscribers.md#the-core-has-no-size-limit)). The block's byte limit bounds the core, and the header's exact size bounds decompression.
 
 ## A missing envelope
 

@@ -18,6 +18,48 @@ From protocol version 4 on, a node without a role takes filtered blocks and cert
 | Which blocks are sampled? | Filtered ones of more than 16 batches. | All. A whole block would then need a mark on disk that says whether it was verified, for a later role. A small ledger would also lose `tentative` in a stall, to save 5 ms of CPU per second. |
 | What is `tentative` before a notarization? | The chain up to the first sampled block. | The member's own entries, which are verified. Their outcomes depend on unverified ones, as do all tentative balances. |
 
+## Measurements
+
+```sh
+lindqvist-lab bench --packets --scenario steady --nodes 25 --signers 15 --producers 15 --accounts 100000 --submit client --link-mbit 1000 --plain-link-mbit 20 --duration 20s
+```
+
+The runs are on an otherwise idle machine of 32 cores, with `history.archive = "all"`. Each cell has the p99 in seconds at the ten plain members, as debtor/creditor, for three runs. The first two rows alternated.
+
+| | `steady`, limit 1.2 | `max-size`, limit 2.5 |
+|---|---|---|
+| Subscriptions | 1.13/1.11, 2.96/2.88, 1.75/1.67 | 14.0/13.4, 5.4/5.2, 7.0/6.5 |
+| And requests wait for the transit of four blocks | 2.53/2.48, 2.46/2.26, 2.64/2.52 | 1.86/2.19, 1.77/2.06, 1.85/2.01 |
+| And the archive is paced by the link's rate | 1.06/1.12, 1.04/1.06, 1.04/1.14 | 1.73/1.90, 1.61/2.13, 1.98/2.18 |
+
+- **The transit time.** A certificate overtook its block, the fetcher requested that block, and the copy lengthened the queue: 161 to 260 MB of pulled blocks in `max-size`, and at most 2 MB afterwards.
+  It made `steady` no better, and perhaps worse, while the archive filled the link.
+- **The archive.** It waited while the round trip to its source was high, but that is the minimum of six probes, and one page in flight leaves gaps. It now takes a sixth of a slow link, in pages of 20 ms.
+  `"all"` needs 37 Mbit/s at this rate, so such a node's archive falls behind until the peak ends.
+- In the last row, the p99 of the worst region in `steady`, which includes the holders' members, was 1.23, 1.07 and 1.25 s. Two of those miss the limit.
+- **A large member does not fit.** The first runs put the largest member, a party to 3,200 transfers/s, on 20 Mbit/s. Its own memos take 12 Mbit/s beside the cores, and it fell 30 s behind. `--plain-link-mbit` now gives
+  those members the smallest shares, each about 2%. Omitting the envelopes that a node has sent itself would halve that, but its other nodes and a restored one lack them.
+
+| Bytes that the median plain member receives per payload byte | Limit | Measured |
+|---|---|---|
+| `steady`, before the archive existed (20 nodes, one run) | | 0.19 |
+| `steady`; `max-size`, on 20 Mbit/s, where the archive lags | | 0.25; 0.09 |
+| 25,000/s on `lan`, where it keeps up, for 21 s | 1.35 | 1.09 |
+
+These networks are too small for a share, so [the archive's runs](archive.md#measurements) have the figure for `"share"`.
+
+**The CPU limit is missed.** It is 0.4 of release 0.3.0. These are µs per transfer at a plain member that is no party, with
+`bench --network lan --nodes 6 --signers 4 --producers 4 --parties 5 --rate 25000 --accounts 1000000 --submit bulk`.
+
+| | Release 0.3.0 | Subscriber | Ratio |
+|---|---|---|---|
+| Before the archive existed, one pair on a loaded machine | 6.2 | 5.8 | 0.92 |
+| With `"all"`, three alternating pairs | 6.7, 5.3, 4.9 | 10.1, 8.6, 9.4 | 1.5 to 1.9 |
+
+In a profile of the first, execution took 42%, the commit 21%, the ID index's runs 10%, and receiving, decoding and verifying blocks 13%. So delivery is no longer the cost, and 0.4 needs an executor
+of half the cost. The archive's `"all"` receives, hashes and stores every entry a second time. We had expected much from the sample of signatures, but six nodes have few batches per block and four signers,
+so neither it nor the single copy of each certificate shows here. Both need a run with hundreds of members.
+
 ## The core has no size limit
 
 The design limited a block's core to a quarter of its bytes. We decided against any such rule, for three reasons.
