@@ -113,6 +113,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Snapshots and retention](snapshots.md)
 - [Recovering the member's history after a snapshot](backfill.md)
 - [Recovering only the member's own entries](own-history-recovery.md)
+- [An independent test of old IDs and of that recovery](independent-test-of-old-ids.md)
 - [Keeping the reference index across a change of the memo keys](reference-reindexing.md)
 - [The archive: segments, keepers and confirmed deletion](archive.md)
 - [Three ways in which the archive lost entries](archive-handover.md)

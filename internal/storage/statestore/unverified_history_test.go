@@ -52,3 +52,38 @@ func checkBackfillCompletesAnUnverifiedHistory(t *testing.T) {
 		})
 	}
 }
+
+// Once no gap remains, the member history alone decides that an own ID is new, so it must regain every omitted entry.
+func TestOwnEntriesCompleteAnUnverifiedHistory(t *testing.T) {
+	runWithCounts(t, func(t *testing.T, f *gapFixture) {
+		f.fillGaps(t, f.store)
+		pruneUpTo(t, f.store, f.chain.commits[50].certificate.Checkpoint.Slot)
+		entries := f.chain.buildExpectedState(t, len(f.chain.commits)).entries
+		own := slices.DeleteFunc(slices.Clone(entries), func(entry ledger.Entry) bool { return entry.Operation.Member != testSelf })
+		omitted := []ledger.Entry{own[0], own[30]}
+		convertHistory(t, f.store, entries, func(position uint64) bool { return position == omitted[0].Position || position == omitted[1].Position })
+		store := f.chain.openStore(t, f.fs)
+		require.NoError(t, errors.Join(store.discardUnprovenCounts(), store.MarkPrunedHistoryUnverified(), store.Close()))
+
+		store = f.chain.openStore(t, f.fs)
+		gap := store.GetCoverage().Gaps[0]
+		require.Less(t, omitted[1].Position, gap.EndPosition)
+		requireResults := func(expected ledger.IDResult) {
+			for _, entry := range omitted {
+				resolution, err := store.ResolveID(entry.Operation.GetKey())
+				require.NoError(t, err)
+				require.Equal(t, expected, resolution.GetResult(), "position %d", entry.Position)
+			}
+		}
+		requireResults(ledger.IDUnknown)
+		f.stageEntries(t, store, gap, f.listOwnEntries(t, gap))
+		for range omitted {
+			require.ErrorIs(t, store.AdoptStagedEntries(t.Context(), listCountedGaps(t, store)[0]), ErrNeedsReopen)
+			require.NoError(t, store.Close())
+			store = f.chain.openStore(t, f.fs)
+		}
+		adoptStagedEntries(t, store)
+		requireResults(ledger.IDFound)
+		requireCompleteHistory(t, f.chain, f.complete, store)
+	})
+}
