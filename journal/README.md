@@ -116,7 +116,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An independent test of old IDs and of that recovery](independent-test-of-old-ids.md)
 - [Keeping the reference index across a change of the memo keys](reference-reindexing.md)
 - [The archive: segments, keepers and confirmed deletion](archive.md)
-- [Three ways in which the archive lost entries](archive-handover.md)
+- [Lost history after committee changes and outages](archive-handover.md)
 - [Backing up a running node](backup.md)
 - [Authenticating backups](backup-authentication.md)
 - [Verifying a backup that has no signature](backup-verification.md)

@@ -19,8 +19,20 @@ const (
 // collectOffers asks up to count random signers, and returns the offers that arrive in time.
 func (s *Service) collectOffers(ctx context.Context, count int) map[protocol.MemberIndex]*Offer {
 	signers := slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Signers), func(signer protocol.MemberIndex) bool { return signer == s.Self })
-	rand.Shuffle(len(signers), func(left, right int) { signers[left], signers[right] = signers[right], signers[left] })
-	return s.requestOffers(ctx, signers[:min(count, len(signers))])
+	return s.requestOffers(ctx, sampleMembers(signers, count))
+}
+
+// sampleMembers returns up to count random elements of members, which it reorders.
+func sampleMembers(members []protocol.MemberIndex, count int) []protocol.MemberIndex {
+	rand.Shuffle(len(members), func(left, right int) { members[left], members[right] = members[right], members[left] })
+	return members[:min(count, len(members))]
+}
+
+func (s *Service) listLiveNonSigners(epoch *protocol.Epoch) []protocol.MemberIndex {
+	return slices.DeleteFunc(slices.Clone(epoch.Peers), func(peer protocol.MemberIndex) bool {
+		_, isLive := s.Peers.GetRoundTripTime(peer)
+		return peer == s.Self || epoch.IsSigner(peer) || !isLive
+	})
 }
 
 // requestOffers asks members, and returns the offers that arrive in time.

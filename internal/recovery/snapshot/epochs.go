@@ -97,22 +97,16 @@ func (s *Service) collectLatestOffers(ctx context.Context) map[protocol.MemberIn
 // fewer suffices, together with a recent epochs file or a quorum's attestations of the snapshot.
 func (s *Service) confirmSnapshot(ctx context.Context, signerOffers map[protocol.MemberIndex]*Offer, attested tally, minHeight uint64) (_ tally, isConfirmed bool) {
 	epoch, confirmationCount, otherSignerCount := s.epochs.network.GetCurrentEpoch(), 0, 0
-	var otherPeers []protocol.MemberIndex
-	for _, peer := range epoch.Peers {
-		_, isLive := s.Peers.GetRoundTripTime(peer)
-		offer := signerOffers[peer]
-		switch {
-		case peer == s.Self:
-		case epoch.IsSigner(peer):
-			otherSignerCount++
-			if offer != nil && offer.Epoch <= epoch.Number {
-				confirmationCount++
-			}
-		case isLive:
-			otherPeers = append(otherPeers, peer)
+	for _, signer := range epoch.Signers {
+		if signer == s.Self {
+			continue
+		}
+		otherSignerCount++
+		if offer := signerOffers[signer]; offer != nil && offer.Epoch <= epoch.Number {
+			confirmationCount++
 		}
 	}
-	s.followEpochs(ctx, s.requestOffers(ctx, otherPeers))
+	s.followEpochs(ctx, s.requestOffers(ctx, s.listLiveNonSigners(epoch)))
 	requiredCount := min(epoch.Quorum, otherSignerCount)
 	isConfirmed = confirmationCount >= requiredCount
 	if !isConfirmed && confirmationCount == epoch.Quorum-1 && epoch.IsSigner(s.Self) && s.CanVoteIn != nil && s.CanVoteIn(epoch) {

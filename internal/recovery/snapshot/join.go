@@ -92,7 +92,11 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 		return nil
 	}
 	if !s.isUndecided.Load() {
-		if offers := s.collectOffers(ctx, probeCount); !s.hasUsefulOffer(offers) {
+		if offers := s.collectOffers(ctx, probeCount); len(offers) == 0 {
+			// The signers may have been replaced and stopped, and their successors cannot serve the blocks of that time.
+			s.followEpochs(ctx, s.requestOffers(ctx, sampleMembers(s.listLiveNonSigners(s.Network.GetPeerEpoch()), probeCount)))
+			return s.conflicts.err
+		} else if !s.hasUsefulOffer(offers) {
 			return nil
 		}
 	}

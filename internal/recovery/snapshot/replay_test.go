@@ -47,3 +47,15 @@ func TestNodeThatKeepsAllHistoryDoesNotWaitForASubscriber(t *testing.T) {
 	node.join = joinState{headHeight: 3, advancedAt: time.Now().Add(-prunedTimeout)}
 	require.ErrorIs(t, node.joinIfBehind(t.Context()), ErrRestart)
 }
+
+func TestNodeLearnsLaterEpochsFromOtherPeersIfNoKnownSignerResponds(t *testing.T) {
+	cluster := newTestClusterFrom(t, protocoltest.NewFixture(testSignerCount+2, testSignerCount, testSignerCount))
+	cluster.extendChain(12)
+	node, subscriber := cluster.startNode(testJoiner, vfs.NewMem()), cluster.startNode(testJoiner+1, vfs.NewMem())
+	cluster.commitUpTo(node, 3)
+	cluster.commitUpTo(subscriber, len(cluster.diffs))
+	node.isUndecided.Store(false)
+	node.join = joinState{headHeight: 3, advancedAt: time.Now().Add(-prunedTimeout)}
+	require.NoError(t, node.joinIfBehind(t.Context()))
+	require.EqualValues(t, 1, node.Network.GetPeerEpoch().Number)
+}
