@@ -1,5 +1,7 @@
 # Acceptance, returns and recalls
 
+**Status:** Partly replaced by [deadlines](deadlines.md) and [returns after an eviction](evicted-returned-totals.md). The operations are in force. Protocol version 4 changes when a timeout fires, and an evicted total no longer ends the right to return.
+
 ## Problem
 
 In a trial as a joining credit union, a payment to a closed beneficiary was final before the creditor had read it, and a payment

@@ -1,5 +1,7 @@
 # An access log for which no payment waits
 
+**Status:** In force.
+
 **Problem.** In a trial as a new user, reading every memo logged nothing, and a backup was logged without token or address. Submissions wait for their own log
 records in a queue of 4,096, so a record per request in that queue would let reads delay payments, and displace those records.
 

@@ -1,5 +1,7 @@
 # The account store
 
+**Status:** In force.
+
 ## Problem
 
 A transfer reads two of 10 million accounts and writes both. A reorganization executes 20,000 transfers again, with a

@@ -1,5 +1,7 @@
 # Acknowledged citations and one fallback
 
+**Status:** In force.
+
 Reports, quarantine, rebroadcasts, the packet-loss mode and the contested mode each answered one attack. Together they exceeded 12 s in 5 of 30
 seeds of `echoed-threshold`. [Variant C](liveness-choice.md) replaces them. [Design S](single-mode.md) and [header-first consensus](header-first.md)
 were rejected, because each depends on one rotating producer.

@@ -1,5 +1,7 @@
 # Admission control and the outbox
 
+**Status:** Partly replaced by [the queue delay](queue-delay-admission.md), and then [a window](admission-window.md). No admission rule remains. The outbox's log is in force, but [expiries are now entries](expiry-as-outcome.md).
+
 These admission rules were replaced by [the queue delay](queue-delay-admission.md), and then by [a window](admission-window.md).
 
 ## Problem

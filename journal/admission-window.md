@@ -1,5 +1,7 @@
 # Admission by a window on unfinalized work
 
+**Status:** In force. The assumed rate now follows [the governed capacity](governed-capacity.md), and [full links](full-links.md) lower it.
+
 This replaces the rule of [queue-delay-admission.md](queue-delay-admission.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Adversaries that also run on real nodes
 
+**Status:** In force.
+
 ## Problem
 
 The attacks that shaped protocol version 2 lived inside a simulator. They read honest nodes' deadlines, selected parents and

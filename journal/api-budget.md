@@ -1,5 +1,7 @@
 # One budget for the API
 
+**Status:** In force.
+
 ## Problem
 
 Release 0.1.0 limited requests, event streams and declared body sizes, but no resource that the rest of the node needs. Idle

@@ -1,5 +1,7 @@
 # The API's CPU cost per transfer
 
+**Status:** In force. [JSON codecs](json-codecs.md) and [protobuf](protobuf.md) have since changed its figures.
+
 ## Problem
 
 The largest member sends 1,600 to 12,000 transfers/s through its own node, which has about one core and also executes

@@ -1,5 +1,7 @@
 # The archive
 
+**Status:** In force. [Three later fixes](archive-handover.md) tightened its rules.
+
 ## Problem
 
 A node either kept 56 TB a year or pruned, and nothing connected one member's pruning to another's. In a network in which every member pruned, a node that was down for longer than

@@ -1,5 +1,7 @@
 # State that an adversary can make differ
 
+**Status:** In force.
+
 ## Problem
 
 Three attacks within the fault assumptions worked on 0.1.0, although 100,000 seeds had passed. The lab's adversaries had used

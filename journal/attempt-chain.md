@@ -1,5 +1,7 @@
 # The chain of an ID's attempts
 
+**Status:** Replaced by [one outcome per ID](one-outcome-per-id.md). Stored chains still resolve by these rules.
+
 ## Problem
 
 In protocol version 1 an [expiry marker](expiry-markers.md) informs nodes but cancels nothing. With two nodes of one member,

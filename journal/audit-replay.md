@@ -1,5 +1,7 @@
 # Replaying the log without blocks
 
+**Status:** In force.
+
 ## Problem
 
 An audit must recompute every outcome, in memory that does not grow with the ledger. The API serves entries, while the

@@ -1,5 +1,7 @@
 # Recovering the member's history after a snapshot
 
+**Status:** Partly replaced by [the recovery of own entries](own-history-recovery.md). Whole pages remain for entries from before protocol version 4, and as the fallback.
+
 ## Problem
 
 A node that started from a snapshot never learned its member's earlier credits and memos, and reported `ready` without a

@@ -1,5 +1,7 @@
 # Authenticating backups
 
+**Status:** In force.
+
 ## The problem
 
 The outbox stores operations unsigned, because the node signs them again with each new reference block and payment key.

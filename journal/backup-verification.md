@@ -1,5 +1,7 @@
 # Verifying a backup that has no signature
 
+**Status:** In force.
+
 ## Problem
 
 Backups of release 0.1.0, and those from before a key rotation, are [not authenticated](backup-authentication.md). Their ledger was installed

@@ -1,5 +1,7 @@
 # Backing up a running node
 
+**Status:** In force.
+
 ## Problem
 
 The block store, the state store and the outbox refer to each other and change all the time, so copying their files one

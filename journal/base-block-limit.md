@@ -1,5 +1,7 @@
 # The base block limit of version 4
 
+**Status:** In force. The slower `payroll` [did not recur on an idle machine](governed-capacity.md#measurements).
+
 **Problem.** A Byzantine producer can always fill the base limit. In the prototype of acknowledged citations, `echoed-threshold` exceeded 12 s in 3 of 30 seeds at 2 MiB, and in none at 1.4 MiB.
 
 **Options.** A `max_block_bytes` of 2.8 MiB needs no new rule, but lowers the highest limit from 8 to 5.6 MiB, and no existing ledger would get it. Version 4 instead divides

@@ -1,5 +1,7 @@
 # Getting every block to every signer
 
+**Status:** Partly replaced by [acknowledged citations](acknowledged-citations.md) and [shard repair](shard-repair.md). Inventories and confirmed scores are in force. Rebroadcasts, reports of late producers and the rule for oversized blocks are deleted.
+
 Late producers have since been [quarantined](quarantine.md), with another threshold, and no uncited block is rebroadcast.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Block limits
 
+**Status:** Partly replaced by [the base block limit](base-block-limit.md) and [the governed capacity](governed-capacity.md). The mechanism is in force. Protocol version 4 has a lower base, faster growth and a ceiling that follows the capacity.
+
 ## Problem
 
 Ten blocks of 4 MiB per second cap the network at 83,300 transfers/s, and it should carry 90,000. But large Byzantine blocks are the

@@ -1,5 +1,7 @@
 # Block broadcast
 
+**Status:** Partly replaced by [subscribers](subscribers.md). It is in force for signers and producers, and on protocol version 3 for every node.
+
 ## Problem
 
 400 members need ten blocks of 450 KB per second, or 1.7 MB with the largest transfers, and may receive at most twice

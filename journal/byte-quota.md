@@ -1,5 +1,7 @@
 # The byte quota
 
+**Status:** In force. Its refill now follows [the governed capacity](governed-capacity.md).
+
 ## Problem
 
 Execution cannot remove stored bytes, so only producers can bound what one member makes everyone store. A bucket per producer

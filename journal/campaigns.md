@@ -1,5 +1,7 @@
 # Degradations and campaigns on separate machines
 
+**Status:** In force.
+
 ## Problem
 
 Machine time is scarce. Each run needed its own commands on every host, with a guessed margin, and a gray failure needed an

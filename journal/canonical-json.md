@@ -1,5 +1,7 @@
 # Versioned JSON
 
+**Status:** In force.
+
 ## Problem
 
 The hashes of genesis, configurations and changes were those of `json.Marshal`, and an action was valid if it survived a round trip

@@ -1,5 +1,7 @@
 # Catching up
 
+**Status:** In force.
+
 ## Problem
 
 A 10-minute partition at 8,000 transfers/s leaves a region 2.4 GB behind, and a node has 2 GiB of memory. With the stall

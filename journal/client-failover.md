@@ -1,5 +1,7 @@
 # Client failover
 
+**Status:** In force.
+
 ## Problem
 
 The Go client had been tested against servers that refuse or drop a request. Reading it with a paused process and a

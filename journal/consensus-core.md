@@ -1,5 +1,7 @@
 # One deterministic core, and the baseline
 
+**Status:** In force.
+
 ## Problem
 
 Three of the promises are about what nodes do under faults that are rare and hard to reproduce. If the protocol ran in

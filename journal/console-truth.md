@@ -1,5 +1,7 @@
 # A console that cannot show an old state as current
 
+**Status:** In force.
+
 **Problem.** In a browser, Pause during a slow poll froze the page on a green "ready" (11 of 25 clicks at 150 ms of latency): the
 open request's response overwrote "paused", and no poll followed. One `Promise.all` also tied the status to the graph, which needs
 the consensus goroutine. Without a quorum the node says `ready` until its stall timeout, and the page repeated that.

@@ -1,5 +1,7 @@
 # The console's data
 
+**Status:** In force.
+
 The DAG belongs to the consensus goroutine, and the page must cost nothing while nobody looks.
 
 Publishing a graph with every status, ten times a second, would cost 1.5 ms/s on every node at the measured 0.15 ms per

@@ -1,5 +1,7 @@
 # A node that is short of CPU
 
+**Status:** Partly replaced by [the admission window](admission-window.md). The permits, the early refusal and the longer waits are in force. The queue delay no longer decides an overload.
+
 [A window on unfinalized work](admission-window.md) has since replaced the queue delay as the cause of refusals, and [shards need no permit](fixed-costs.md#what-consensus-waited-for).
 
 ## Problem

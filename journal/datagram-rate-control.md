@@ -1,5 +1,7 @@
 # The rate of datagrams
 
+**Status:** In force. [Packet trains](uplink-trains.md) now supply the initial rate.
+
 **Decision.** One controller runs per path, and a second instance over all paths. Both follow the one-way queueing delay, and keep
 half of the measured capacity beside traffic that fills the queue. All bytes also pass the uplink's pacer, which TCP shares.
 

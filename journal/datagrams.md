@@ -1,5 +1,7 @@
 # Datagrams with parity on long paths
 
+**Status:** In force. [Packet trains](uplink-trains.md) have since changed its results on full links.
+
 **Decision.** Far peers can exchange votes, blocks, shards and batches over UDP. `peer.datagrams` is on by default. It was off at first, because datagrams were
 worse than TCP on [full links](#full-links), until nodes [measured their uplink with them](uplink-trains.md).
 [Their rate control](datagram-rate-control.md) has its own entry.

@@ -1,5 +1,7 @@
 # Dated IDs
 
+**Status:** In force.
+
 ## Problem
 
 The ledger forgets an ID after the duplicate window, and a node that lacks older history cannot tell an old ID from a new one. Two settings let it pay anyway: the operator's

@@ -1,5 +1,7 @@
 # Deadlines in execution
 
+**Status:** In force.
+
 ## Problem
 
 A pacs.008 states its deadline in the encrypted memo, so only the creditor's node could enforce it for a reserved transfer. After two rounds of fixes, three cases remained:

@@ -1,5 +1,7 @@
 # Detached memos
 
+**Status:** In force.
+
 ## Problem
 
 Every node received every byte of every block, although four fifths are memos that it cannot decrypt. On the benchmark's traffic a transfer has 598 bytes, of

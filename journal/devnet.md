@@ -1,5 +1,7 @@
 # Devnets and network emulation
 
+**Status:** Partly replaced by [real packets](real-packets.md). Devnets and the emulation are in force, but the emulation hides slow start and most of the cost of loss. The setting `ignore_stalls` has no effect any more.
+
 Figures are from a 32-core machine that other work shared. Options without a figure were rejected by reasoning, not built.
 
 ## A first command that works as printed

@@ -1,5 +1,7 @@
 # Disk errors
 
+**Status:** In force.
+
 ## Problem
 
 `TestPowerLossKeepsEveryCommit` failed in over half of its runs with `could not open manifest file "MANIFEST-000001"`. Pebble

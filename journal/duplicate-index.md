@@ -1,5 +1,7 @@
 # The duplicate index
 
+**Status:** In force. The member history now decides [whether an own ID is new](old-ids.md).
+
 ## Problem
 
 Every node asks, for every transfer, whether (member, ID) has a position. IDs are random, the answer is almost always

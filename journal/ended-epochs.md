@@ -1,5 +1,7 @@
 # Certificates of ended epochs
 
+**Status:** In force.
+
 ## Problem
 
 A certificate was verified against the keys of its own epoch, however old. After all four signers had rotated, three retired

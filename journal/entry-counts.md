@@ -1,5 +1,7 @@
 # Counting each member's entries in the state
 
+**Status:** In force.
+
 **Problem.** The backfill downloads every entry of a gap to find one member's, because a Merkle proof shows that an entry exists, but not that none is missing.
 With 400 equally busy members, 199 of 200 downloaded entries are discarded. A count in the state lets a node fetch only its own, and know when it has them all.
 It must be part of a protocol version, so version 4 has it. [The recovery](own-history-recovery.md) uses it.

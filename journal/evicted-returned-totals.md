@@ -1,5 +1,7 @@
 # Returns after the eviction of their total
 
+**Status:** In force.
+
 ## Problem
 
 The keyed state holds the returned totals of 8 million transfers. Beyond that a member lost its oldest, and every return of that transfer or an earlier one got `TM01`

@@ -1,5 +1,7 @@
 # Expiry as an outcome
 
+**Status:** In force.
+
 ## Problem
 
 An expired attempt had no position, so that its ID could be tried again. A separate [marker](expiry-markers.md) recorded the expiry, and only the debtor could sign it.

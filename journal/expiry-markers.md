@@ -1,5 +1,7 @@
 # Expiry markers
 
+**Status:** Replaced by [expiry as an outcome](expiry-as-outcome.md). Markers are still written on protocol version 3, and replayed.
+
 ## Problem
 
 Only the outbox remembered an expiry. After a lost disk or a restore, a repeat without `expires_at` got a fresh default

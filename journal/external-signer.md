@@ -1,5 +1,7 @@
 # Payment and administration keys in a hardware module
 
+**Status:** In force.
+
 **Problem.** In a trial as a new user, both keys had to be plaintext files, which fails a bank's security review. With `payment_file = ""`, a bank had to reimplement the
 encoding, the memo encryption and the ISO mapping. The node must stay free of cgo, so it cannot load a PKCS #11 library.
 

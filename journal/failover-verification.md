@@ -1,5 +1,7 @@
 # Verifying another member's node
 
+**Status:** In force.
+
 ## Problem
 
 With failover nodes, the Go client returned whatever they sent: `final` for another ID, or a credit that never happened. The

@@ -1,5 +1,7 @@
 # Ending what a stolen token or key has already requested
 
+**Status:** In force.
+
 ## Problem
 
 A revocation stopped new requests only. Testers (models) who followed the runbook for a compromise found four ways to lose money or a node afterwards:

@@ -1,5 +1,7 @@
 # Fingerprints: equal payments under other IDs
 
+**Status:** In force.
+
 ## Problem
 
 Release 0.3.0 knew a payment by its ID. A file that came back under other IDs paid again: with a mistyped reference, with IDs or UETRs added or removed, or as a pacs.004 under a new `MsgId`.

@@ -1,5 +1,7 @@
 # The collapse on full links
 
+**Status:** Partly replaced by [packet trains](uplink-trains.md). The pacer and the budgets are in force. Only a node without datagrams still takes its rate from acknowledgments.
+
 Runs are `bench --packets` with 25 nodes on `wan`, over TCP with BBR unless stated. Times are seconds, as p50/p99 of the main phase.
 
 ## Problem

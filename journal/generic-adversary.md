@@ -1,5 +1,7 @@
 # A generic adversary
 
+**Status:** In force.
+
 ## Problem
 
 A quarter of the signers could stop finality for good: the vote filter cached a certificate from a restart reply that the

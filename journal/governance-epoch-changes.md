@@ -1,5 +1,7 @@
 # Epoch changes in a running node
 
+**Status:** In force. [Fences and cutoffs](fences.md) now end pending payments after a revocation.
+
 ## Problem
 
 Epochs passed in the simulator, where no key changes and every member is in genesis. A real node refused to start a member

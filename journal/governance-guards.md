@@ -1,5 +1,7 @@
 # Guards on governance
 
+**Status:** In force. Later versions made [several guards rules of the ledger](governance-rules.md).
+
 ## Problem
 
 On release 0.1.0, governance enacted producers that were all down and could not undo it. It also enacted a single producer, offline

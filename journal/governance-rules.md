@@ -1,5 +1,7 @@
 # Governance rules of protocol version 2
 
+**Status:** In force.
+
 In version 1, one member could block an admission or a key recovery by registering a proposed key or address first, an old key file
 restored a revoked key, and enacted changes could leave no fault tolerance. Nodes guard against most of that, but a guard binds only the
 nodes that run it. The choices below were made by reasoning, and each has a test.

@@ -1,5 +1,7 @@
 # Governance: tallies by hash, and bounded validation
 
+**Status:** In force.
+
 ## Problem
 
 The summary is written with every commit, so it cannot hold proposal bodies of up to 64 KiB. Every node executes every

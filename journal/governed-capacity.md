@@ -1,5 +1,7 @@
 # One governed capacity
 
+**Status:** In force.
+
 ## Problem
 
 A dozen constants each capped the network, at different rates. The lowest was a member's quota of 2,000 transfers/s, which `bench` hid by

@@ -1,5 +1,7 @@
 # Header-first consensus (design H)
 
+**Status:** Rejected. [Variant C](liveness-choice.md) was built instead.
+
 H replaces the attack heuristics with one mode and a latency bound. It shortens most attack tails, equals today's healthy median on `wan`, and is slower under mild faults. On `harsh`, 12 s is probable, not guaranteed.
 
 Figures are seconds, measured in simulation unless marked reasoned [R]. A triple is p50/p99/p99 of the worst 10 s.

@@ -1,5 +1,7 @@
 # The history checker
 
+**Status:** In force.
+
 ## Problem
 
 A latency figure means nothing if an answer was wrong. Nodes already compare log roots, but all run the same code, so they

@@ -1,5 +1,7 @@
 # The life cycle of an ID
 
+**Status:** Partly replaced by [one outcome per ID](one-outcome-per-id.md), [expiry as an outcome](expiry-as-outcome.md) and [dated IDs](dated-ids.md). The single decision function and the model test are in force. Further attempts under an ID are deleted, and markers remain only for protocol version 3.
+
 ## Problem
 
 A bank refunds its customer on `expired`. Release 0.1.0 gave that status for IDs that were paid, or were paid later:

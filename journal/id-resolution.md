@@ -1,5 +1,7 @@
 # One resolution of an ID
 
+**Status:** In force. An ID of protocol version 4 has [only one outcome](one-outcome-per-id.md).
+
 ## Problem
 
 Nineteen bugs had two causes. Readers took the last entry under a key for the state of its ID, although expiry markers share the key

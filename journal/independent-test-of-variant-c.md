@@ -47,4 +47,4 @@ No run has a comparison with the previous liveness modes.
 
 A secondary's promotion, the loss of unsynced writes, 25 nodes at 8,000/s, and two of the worst three attacks.
 The attacks `split-acknowledgments`, `alternating-acknowledgments` and `two-majorities` were written and compile, but never ran.
-They are in [forged-inventories.patch](forged-inventories.patch).
+They have since become [attacks of the lab](../internal/lab/byzantine/forged_inventories.go).

@@ -1,5 +1,7 @@
 # ISO 20022 over HTTP, party data and searches
 
+**Status:** In force. [Manifests](manifests.md) and [fingerprints](fingerprints.md) now protect a repeated message.
+
 Timings are from a shared machine of 32 cores at a load average of 50 to 170. They compare options and are no capacity figures.
 
 ## One plan for the command and the API

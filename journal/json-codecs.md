@@ -1,5 +1,7 @@
 # JSON for events and responses
 
+**Status:** In force.
+
 ## Problem
 
 One event stream reached 91,000 to 109,000 events/s; the limit is 100,000 and the goal 200,000. JSON took 4.1 of the node's 12.9 µs per event,

@@ -1,5 +1,7 @@
 # Keyed state and optional fields in protocol version 2
 
+**Status:** In force.
+
 ## Problem
 
 Version 1 has two kinds of state, accounts and consumed IDs. Each has its own overlay, commit record, savepoint image and

@@ -1,5 +1,7 @@
 # Quotas of entries and memory
 
+**Status:** In force. The entry rate now follows [the governed capacity](governed-capacity.md), and [the account pool](many-accounts.md) is a parameter.
+
 ## Problem
 
 Every node keeps each ID for a day, and each account and reservation in memory. Version 1 bounds neither by member.

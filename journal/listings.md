@@ -1,5 +1,7 @@
 # Listings whose cost does not grow with the ledger
 
+**Status:** In force.
+
 **Problem.** A clerk could not list accounts, payments or today's position without reading every statement.
 
 - **Accounts.** The account table is a hash table of all members. A scan per page grows with the ledger, and an index built at each

@@ -1,5 +1,7 @@
 # Liveness: build variant C
 
+**Status:** In force. It was built as [acknowledged citations](acknowledged-citations.md), with demotion added. The [base block limit](base-block-limit.md) became a third of `max_block_bytes`, and the parameter kept its value.
+
 **Build C, and lower `max_block_bytes` from 4 to 2.8 MiB**, which makes the base block limit 1.4 MiB. Neither changes a safety or validity rule.
 With 2 MiB blocks, **no design always meets 12 s**. C and F have similar means, but F stalls behind Byzantine first producers and resembles leader rounds.
 Figures are **measured** in the simulator unless marked *reasoned*.

@@ -1,5 +1,7 @@
 # Counting the members that can still vote
 
+**Status:** In force.
+
 **Problem.** On a devnet of 10 members, three lost signers were replaced but stayed active. No node warned, and after a fourth loss every proposal stayed at 6 of 7 votes.
 
 | Option | Result (calculated for 400 members; only the last was built) |

@@ -1,5 +1,7 @@
 # Manifests and the barrier
 
+**Status:** In force.
+
 **Problem.** A row without an ID is identified by its file's reference and its ordinal. If a row moves while its first attempt is pending at another
 node, it pays under two ordinals. If the reference or the IDs change, the whole file pays again. Release 0.3.0 had one mechanism for each variant
 that had been found: segment labels, prerequisites of moved rows, revisions, tombstones, case spellings, similar references and a search for removed UETRs.

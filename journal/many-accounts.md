@@ -1,5 +1,7 @@
 # 100 million accounts
 
+**Status:** In force.
+
 **Choice.** The size of the account pool is a governed parameter, `genesis` sorts in temporary files, and a start uses every core and replays less.
 
 ## The pool

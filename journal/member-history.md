@@ -1,5 +1,7 @@
 # The member history as a log with one index
 
+**Status:** In force.
+
 ## Problem
 
 The history was a Pebble database with whole entries as values. In profiles of a busy submitter, its compaction took 20 to

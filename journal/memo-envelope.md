@@ -1,5 +1,7 @@
 # Memo envelope
 
+**Status:** In force. Protocol version 3 added [verifiable formats](bug-receipt-proves-unreadable-memo.md), and version 4 [descriptors](detached-memos.md).
+
 ## Problem
 
 The whole node has 20 µs per transfer. A retry must give the same operation, one ID may be encrypted with two texts, and

@@ -1,5 +1,7 @@
 # Memos are not padded
 
+**Status:** In force. Padding was rejected.
+
 Every member sees a memo's length, which can link the payments of one customer. Padding to a few sizes would hide that, but
 every node receives the padding. The limit is 2.0 received bytes per payload byte, and `steady` was last measured at 1.64.
 

@@ -1,5 +1,7 @@
 # Merge depth, pruning and parent selection
 
+**Status:** In force. Producers also keep [a margin](merge-margin.md).
+
 ## Problem
 
 Nodes prune at different times, and a restarted node holds only the blocks from the retention slot upward. All of them

@@ -1,5 +1,7 @@
 # A margin above the merge root
 
+**Status:** In force.
+
 ## Problem
 
 A Byzantine producer forks at the merge root and sends its block to one honest producer, which validly merges it. One slot later

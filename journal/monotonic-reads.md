@@ -1,5 +1,7 @@
 # Monotonic reads
 
+**Status:** In force.
+
 **Problem.** A checkpoint counts as current for 12 s. So after a failover, a client could read a balance from before a transfer that it had seen as final. We found this by
 reading the code. `TestBalanceDoesNotGoBackwardAfterAFailover` has the sequence.
 

@@ -1,5 +1,7 @@
 # The node's clock
 
+**Status:** In force.
+
 ## Problem
 
 Release 0.1.0 used the wall clock, moved by at most 250 ms toward the median of all peers. Reproduced on it:

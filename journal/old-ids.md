@@ -1,5 +1,7 @@
 # Look-ups of new IDs in an old ledger
 
+**Status:** In force.
+
 **Choice.** The member's history alone decides that an own ID is new. Its index has Bloom filters for small runs and one summary file for all large ones.
 Both indexes record the latest time of the dated IDs in each run. Other goroutines search them before the outbox's machine and the core ask.
 

@@ -1,5 +1,7 @@
 # Keeping the votes on one chain
 
+**Status:** Partly replaced by [acknowledged citations](acknowledged-citations.md). The tie rule and the wait for a missing better block are in force. Contested mode and the quarantine are deleted.
+
 ## Problem
 
 A tie went to the later round. If a block took longer than a round, the next round's best block bypassed it and won, and the signers

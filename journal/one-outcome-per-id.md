@@ -1,5 +1,7 @@
 # One outcome per ID
 
+**Status:** In force.
+
 **Problem.** In protocol versions 2 and 3, a retry could follow an expiry or a lack of funds [under the same ID](attempt-chain.md). So `rejected` was true only until
 some node accepted a retry, and a bank that refunded on it could lose the amount. We knew from three open reproducers:
 [a report after the retry](bug-unpaid-report-after-retry.md), [an unannounced retry](bug-lookup-reports-unannounced-retry.md) and

@@ -1,5 +1,7 @@
 # Validating every test response against the OpenAPI description
 
+**Status:** In force.
+
 **Problem.** A user who generated a client found three contradictions: the `start` event, `payment` in an exchange, and the statement's XML. No test compared the description with real responses.
 
 | Option | Result |

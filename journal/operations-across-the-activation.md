@@ -1,5 +1,7 @@
 # Operations that are admitted on version 3 and execute on version 4
 
+**Status:** In force. Its first rule applies only to exchanges and counter legs. The cases that remain are [known issues](../README.md#known-issues).
+
 ## Problem
 
 Such an operation had neither a credential nor a fingerprint, so execution had to guess. Reviews and the [model-based test](payment-model.md) found three results:

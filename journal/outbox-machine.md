@@ -1,5 +1,7 @@
 # The outbox as a machine
 
+**Status:** In force. The machine has since been [split into components](own-transfer-cost.md#the-outboxs-components).
+
 ## Problem
 
 The simulator had its own outbox: a map that survived every fault. No simulation could therefore notice an acknowledgment before

@@ -1,5 +1,7 @@
 # Recovering only the member's own entries
 
+**Status:** In force.
+
 **Problem.** A node that lost its disk refused payments until it had downloaded every member's entries: 34 to 42 s for 600,000 entries of others on `wan`,
 and by extrapolation over two months after a year. Version 4 [counts each member's entries](entry-counts.md), with the predicate that also selects the member history.
 

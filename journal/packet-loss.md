@@ -1,5 +1,7 @@
 # Finality under packet loss
 
+**Status:** Replaced by [datagrams](datagrams.md) and [acknowledged citations](acknowledged-citations.md). The packet-loss mode is deleted.
+
 ## Problem
 
 No scenario had combined loss with a fault. With 1% loss on `harsh`, a crashed third gave 12 to 24 s and a lying third 13 to 33 s.

@@ -1,5 +1,7 @@
 # A whole pacs.008 in a memo
 
+**Status:** In force.
+
 ## Problem
 
 Release 0.1.0 copied twelve fields of a transaction into the memo, cut the long ones, and ignored the rest. A birth date,

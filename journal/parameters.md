@@ -1,5 +1,7 @@
 # Slot length, producers per slot, k and the vote lead
 
+**Status:** Partly rejected. The defaults of 200 ms, two producers per slot and k = 32 are in force. The recommended single producer was not adopted, and the vote lead ended with [slot votes](slot-votes.md).
+
 The design's values (200 ms, 2 producers, k = 32, lead 2) came from a model of delays. I varied them in the simulator,
 which runs the real protocol code.
 

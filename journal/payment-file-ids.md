@@ -1,5 +1,7 @@
 # IDs for payments that state none
 
+**Status:** Partly replaced by [manifests](manifests.md) and [fingerprints](fingerprints.md). The derivation from the reference and the ordinal is in force. Content IDs and segment labels remain only [to recognize old files](released-files.md).
+
 ## Problem
 
 A file must be safe to run again, and most CSV rows and many pacs.008 transactions have no ID. Three situations look

@@ -1,5 +1,7 @@
 # The model-based test of payments
 
+**Status:** In force.
+
 **Problem.** Each rule of version 4 had its own tests, but earlier double payments arose where two features met. The only model was a prototype of three rules that ran no product code.
 
 | Option | Result |

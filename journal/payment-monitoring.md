@@ -1,5 +1,7 @@
 # Alerts for failing payments and signers
 
+**Status:** In force.
+
 ## Problem
 
 With an empty account, a revoked key or an outdated token, 7,800 of 7,800 payments failed and no alert fired. Nor did one for a crash

@@ -1,5 +1,7 @@
 # The peak rate
 
+**Status:** In force. The rate now follows [the governed capacity](governed-capacity.md).
+
 ## Problem
 
 `greedy` failed on 50 nodes with about one core each. The others' p99 in the worst region rose from 1.4 s to 2.7 s under tiny transfers and 9 s under

@@ -1,5 +1,7 @@
 # Capabilities, idle connections and DNS in the peer handshake
 
+**Status:** In force. Nodes of release 0.1.0 are [no longer supported as peers](two-live-versions.md).
+
 ## Capabilities
 
 Release 0.1.0 closes a connection on an unknown message type, and reads a hello of fixed size. So neither a new first message

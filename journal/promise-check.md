@@ -1,5 +1,7 @@
 # An independent check of the promises
 
+**Status:** In force. [Protocol version 4](one-outcome-per-id.md#checks) removed four of its exemptions.
+
 ## Problem
 
 The benchmark's history checker and its traffic were written together with the node, so they can share its

@@ -1,5 +1,7 @@
 # Protobuf as a second media type
 
+**Status:** In force.
+
 ## Problem
 
 JSON requests, responses and events took about a tenth of the CPU time of the [largest member's node](own-transfer-cost.md).

@@ -1,5 +1,7 @@
 # Quarantine of late producers
 
+**Status:** Replaced by [acknowledged citations](acknowledged-citations.md). Each node now demotes late producers by itself, without reports.
+
 ## Problem
 
 `split-confirmation-large` delayed transfers by over 22 s on separate machines, but by under 5 s on one machine and in the simulator.

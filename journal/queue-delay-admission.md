@@ -1,5 +1,7 @@
 # Admission by queue delay
 
+**Status:** Replaced by [a window on unfinalized work](admission-window.md). Headers still report the queue delay, and the limit is still divided max-min fairly.
+
 This replaced the rules of admission-control.md, and [admission-window.md](admission-window.md) has replaced it.
 
 ## Problem

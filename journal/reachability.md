@@ -1,5 +1,7 @@
 # Reachability and coloring cost
 
+**Status:** In force.
+
 ## Problem
 
 Inserting one block asks "is X in the past of Y?" thousands of times: once per parent edge of the mergeset, and once

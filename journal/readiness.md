@@ -1,5 +1,7 @@
 # Readiness of a lagging node
 
+**Status:** In force.
+
 ## Problem
 
 `/readyz` inferred a lag from round trips, because no message told a node how its member's other node fared. A round trip does not show which side of a link is slow.

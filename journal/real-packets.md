@@ -1,5 +1,7 @@
 # Real packets in the lab
 
+**Status:** In force.
+
 ## Problem
 
 Every published figure came from delay inside the process, or from packets of 60,000 bytes. TCP counts its windows in packets, so both hid

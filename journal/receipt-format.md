@@ -1,5 +1,7 @@
 # Receipt format
 
+**Status:** Partly replaced by [the roster hash](state-commitment.md#receipts). Rebuilding and comparing is in force. Only epochs of protocol version 1 still need a transition each.
+
 ## Problem
 
 A receipt must be readable, fail if any field is altered, and verify from genesis after years of epochs.

@@ -1,5 +1,7 @@
 # Keeping the reference index across a change of the memo keys
 
+**Status:** In force.
+
 **Problem.** The scheme of the member history's index included a fingerprint of all memo keys, and the secret of its hashes was derived from them.
 Step 1 of a rotation therefore discarded the index, and the start decrypted and parsed every stored memo. With a million own entries the restart took
 12.4 and 17.3 s instead of 0.8 and 1.2 s, which extrapolates to days for the largest member. A new key cannot open any of those memos.

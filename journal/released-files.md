@@ -1,5 +1,7 @@
 # Files and commands of earlier releases
 
+**Status:** In force.
+
 **Problem.** Releases 0.1.0 to 0.3.0 know no manifests. Their half-sent files must pay each row once, and their commands remain on operators' machines. A reproducer
 showed the 0.1.0 command paying a later release's file again, since it derives IDs from the content. By their code, 0.2.0 and 0.3.0 would too: they retry under another
 ID than the `retry_id`, and do not fold the reference.

@@ -1,5 +1,7 @@
 # One replica for the node and the simulator
 
+**Status:** In force.
+
 ## Problem
 
 The node's main safety rule had no test. With its sync loop changed to send votes before the fsync, every test passed,

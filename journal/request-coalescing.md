@@ -1,5 +1,7 @@
 # The cost of a submitted transfer and of an event
 
+**Status:** In force.
+
 ## Problem
 
 Release 0.1.0 spent 380 µs of a node's CPU on each waiting request at 2,000/s, and an event stream lagged from 40,000 events/s. The

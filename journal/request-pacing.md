@@ -1,5 +1,7 @@
 # The cost of one request per transfer
 
+**Status:** In force.
+
 ## Problem
 
 Most banks send one waiting HTTP/1.1 request per transfer. At 2,000/s that cost a node 1.01 to 1.37 times what it cost in release 0.1.0,

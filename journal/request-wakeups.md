@@ -1,5 +1,7 @@
 # Waking the requests that a commit resolves
 
+**Status:** In force.
+
 ## Problem
 
 In `harsh-byzantine` on separate machines (50 nodes, 8,000/s), only the largest sender collapsed: its commits fell 6 s behind,

@@ -1,5 +1,7 @@
 # Rounds, strides and ties
 
+**Status:** Partly replaced by [one chain](one-chain.md) and [acknowledged citations](acknowledged-citations.md). Rounds, strides, the tie band and idle rounds are in force. The margin for late producers, spaced votes and contested mode are deleted.
+
 [Keeping the votes on one chain](one-chain.md) has since changed the ties, and deleted the margin for late producers and the spaced votes.
 
 ## Problem

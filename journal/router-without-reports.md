@@ -1,5 +1,7 @@
 # The router without reports
 
+**Status:** In force.
+
 **Problem.** The router took its urgency from the reports of late producers, the packet-loss mode and the coordination. Acknowledged citations remove the first two,
 so it must rely on what it sees itself.
 

@@ -1,5 +1,7 @@
 # Routing in version 2
 
+**Status:** Partly replaced by [the router without reports](router-without-reports.md). The choice of the round and the window for full blocks are in force. The resend rules have changed.
+
 ## Problem
 
 With faster votes, the way into a block became a large part of the tail. The router also knew nothing of rounds, and near full

@@ -1,5 +1,7 @@
 # Routing batches to producers
 
+**Status:** Partly replaced by [routing in version 2](routing-version-2.md) and [the router without reports](router-without-reports.md). One producer per batch, the margin and the avoidance are in force. The choice of the producer and the resends have changed.
+
 ## Problem
 
 A transfer waits for a block before anything else can happen to it. Sending it to every producer would multiply the bytes

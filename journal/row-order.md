@@ -1,6 +1,6 @@
 # Order of a request's rows
 
-Superseded by [sequences](sequences.md).
+**Status:** Replaced by [sequences](sequences.md).
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Secondary nodes and failover within a member
 
+**Status:** In force. From protocol version 4 on they are [subscribers](subscribers.md), and [readiness](readiness.md) compares their checkpoint ages.
+
 ## Problem
 
 The network tolerates a third of its signers, but each member had one machine. On release 0.1.0, killing or freezing it for 60 s made

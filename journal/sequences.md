@@ -1,6 +1,8 @@
 # Sequences
 
-Current. It supersedes [the order of a request's rows](row-order.md). Packages: `core/ledger`, `replica/outbox`, `core/submission`, `paymentfile`.
+**Status:** In force. Requests that repeat each other's rows now [share a sequence](shared-sequence.md).
+
+It supersedes [the order of a request's rows](row-order.md). Packages: `core/ledger`, `replica/outbox`, `core/submission`, `paymentfile`.
 
 ## Problem
 

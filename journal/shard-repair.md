@@ -1,5 +1,7 @@
 # Shard repair
 
+**Status:** In force.
+
 **Problem.** A Byzantine producer shows its block to just enough signers, and Byzantine relays drop honest shards in a region that they dominate.
 The other nodes learned of such a block only when another cited it, and then pulled it whole from one holder, which could stall. In the prototype of
 acknowledged citations, removing repair raised the worst 10 s of `sync-threshold-regional` from 10.8 to 20.8 s. That prototype's messages had no encoding, and no shard could be false.

@@ -1,5 +1,7 @@
 # One sequence for requests that repeat each other's rows
 
+**Status:** In force.
+
 ## Problem
 
 At 25,000/s in bulk, the p99 had risen from 0.65 s in release 0.3.0 to 0.82 s. At 150,000/s, four nodes had a median of 4 to 5 s while half of their cores were idle.

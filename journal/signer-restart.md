@@ -1,5 +1,7 @@
 # Signer restart
 
+**Status:** Partly replaced by [slot votes](slot-votes.md). The vote log, the query and the recovery are in force. The margin is now two views, and needs a notarization.
+
 A signer that forgets a vote is Byzantine. Yet a power loss on all nodes must cost only seconds, and a signer with an
 empty disk must return without an operator.
 

@@ -1,5 +1,7 @@
 # CPU and bandwidth in the simulator
 
+**Status:** In force.
+
 ## Problem
 
 The simulator delivered a block to everyone after two fixed hops, and work took no time. It could not judge a change to

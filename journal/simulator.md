@@ -1,5 +1,7 @@
 # The simulator
 
+**Status:** Partly replaced by [the replica](replica.md) and [the cost model](simulator-costs.md). The event queue, the checker and the random seeds are in force.
+
 ## Problem
 
 The promises must hold under combinations of faults that a real cluster meets once in thousands of runs, and a failure

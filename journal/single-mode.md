@@ -1,5 +1,7 @@
 # Design S: acknowledged citations and sync rounds
 
+**Status:** Partly rejected. The sync rounds were rejected in [the comparison](liveness-choice.md). Rules 1 to 3 are in force as [acknowledged citations](acknowledged-citations.md) and [shard repair](shard-repair.md).
+
 **A partial miss.** The prototype removes 1,295 net lines, changes no safety or validity rule, and keeps the healthy `wan` latency.
 It does not guarantee 12 s on `harsh`, keeps one switch, and comes close to leader rounds. Adopt rules 1 to 3; do not ship the whole.
 

@@ -1,5 +1,7 @@
 # Voting at every slot
 
+**Status:** Partly replaced by [acknowledged citations](acknowledged-citations.md). The vote rules, views, conflict delay and nominations are in force. Contested mode is deleted.
+
 ## Problem
 
 In version 1, a view holds one vote for one block. With 33 of 100 signers withholding, a certificate needs all 67 others,

@@ -1,5 +1,7 @@
 # Slow links and gray nodes
 
+**Status:** In force. The rebroadcasts and reports that it mentions [are deleted](acknowledged-citations.md).
+
 ## Problem
 
 In `max-size` on 50 nodes, one machine's link saturated, and its nodes stayed 20 s behind. The simulator showed worse. A node with

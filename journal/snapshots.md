@@ -1,5 +1,7 @@
 # Snapshots and retention
 
+**Status:** In force. [The archive](archive.md) now limits what pruning deletes.
+
 ## Problem
 
 A replay on one core took 73 s for 6.7 million entries, so a day at 8,000/s would take over two hours. Checkpoints commit

@@ -1,5 +1,7 @@
 # The backlog of a split
 
+**Status:** In force.
+
 ## Problem
 
 With the stall refusal off, 90,421 transfers were still pending 130 s after a split of 90 s on 50 nodes. The losing branch merged at

@@ -1,5 +1,7 @@
 # What a checkpoint commits to
 
+**Status:** In force.
+
 ## Problem
 
 A version 1 checkpoint signs the log root, which covers operations and outcomes. `TestCheckpointCommitsToBalances` doubled

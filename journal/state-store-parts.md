@@ -1,5 +1,7 @@
 # The parts of the state store
 
+**Status:** In force.
+
 **Choice.** `statestore.Store` only opens and closes eight parts, each with one job and its own fields. A part embeds the parts that it may use, so the compiler rejects a call in the other direction.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Subscribers
 
+**Status:** In force.
+
 ## Problem
 
 A member on 20 Mbit/s waited 48 s at the median at 8,000 transfers/s, and refused 29% of its transfers. The broadcast gave every node 1.7 to 1.9 bytes per payload byte, and took

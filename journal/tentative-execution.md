@@ -1,5 +1,7 @@
 # Tentative execution: one overlay with journals
 
+**Status:** In force.
+
 ## Problem
 
 Unfinalized chain blocks form a tree over a final state that commits concurrently. Execution has a budget of about 1 µs

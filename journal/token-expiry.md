@@ -1,5 +1,7 @@
 # Tokens that expire, beside a release that ignores the expiry
 
+**Status:** In force.
+
 **Problem.** A trial as a new user found that tokens cannot expire, which a bank's security review requires. A member's nodes replicate tokens as JSON. The source of
 release 0.3.0 shows that it drops unknown fields, stores the rest and forwards it. With only a new field, it would accept the token forever, even after its upgrade.
 

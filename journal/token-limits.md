@@ -1,5 +1,7 @@
 # Token limits that hold for a member with several nodes
 
+**Status:** In force.
+
 **Problem.** An auditor and the console needed the one token that can move a whole balance. Named tokens need daily limits and
 approvals that hold under repeats, crashes and lost disks, and for up to three nodes of a member together.
 

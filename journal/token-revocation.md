@@ -1,5 +1,7 @@
 # Revoking a token at every node of a member
 
+**Status:** In force. [Fences](fences.md) now also end the token's pending payments.
+
 ## Problem
 
 A member's nodes exchanged revocations directly. A node that could not reach the others, or that was down until the revoking node had failed,

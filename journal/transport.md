@@ -1,5 +1,7 @@
 # Peer transport
 
+**Status:** Partly replaced by [datagrams](datagrams.md). TCP is in force for near peers, for history and as the fallback.
+
 ## Problem
 
 1,000 members share small machines with a limit of 20,000 open files. A full mesh of three lanes is 3,000 sockets and, at

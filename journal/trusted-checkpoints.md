@@ -1,5 +1,7 @@
 # Trusted checkpoints, and joins beside retired keys
 
+**Status:** In force.
+
 ## The problem
 
 Release 0.1.0 verified everything from the genesis file, so a consensus key kept its power after its retirement. The only

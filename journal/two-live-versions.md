@@ -1,5 +1,7 @@
 # Running only two protocol versions
 
+**Status:** In force.
+
 A build votes, produces and accepts operations on the newest protocol version and the one before. It replays all others, and opens
 a ledger that is still on one of them read-only.
 

@@ -1,5 +1,7 @@
 # The answer for an attempt in a history gap
 
+**Status:** In force.
+
 ## Problem
 
 A node that returns through a snapshot can hold an acknowledged attempt whose entry would lie in its gap. The outbox

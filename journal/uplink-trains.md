@@ -1,5 +1,7 @@
 # Measuring the uplink with packet trains
 
+**Status:** In force.
+
 **Decision.** A node measures its uplink with a short burst of padding, before any block needs it. With that, datagrams became the default.
 Times are p99 in seconds, from `bench --packets` with 25 nodes at 8,000/s on 32 cores, unless stated.
 

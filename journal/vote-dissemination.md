@@ -1,5 +1,7 @@
 # Vote dissemination
 
+**Status:** In force. The figures are of version 1's views, which [slot votes](slot-votes.md) replaced.
+
 Every signer sent two votes per view to every signer, at nearly 5 views per second. The simulator counted 193 finality
 messages per signer and view with 100 signers, and 750 with 400. At the 65 µs that a small message costs on the target
 machines, sending alone is 6% and 24% of a signer's one core, before receiving and verifying.

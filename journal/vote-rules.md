@@ -1,5 +1,7 @@
 # Vote rules
 
+**Status:** Replaced by [slot votes](slot-votes.md). No node [votes on version 1](two-live-versions.md) any more.
+
 Signers must agree on a prefix of the GHOSTDAG order without a leader, within seconds, while a third of them lie.
 We use the Simplex rules with candidates from each signer's own chain, and certified tie-break windows for splits.
 
