@@ -26,7 +26,7 @@ Rejected IDs are refused too, because their retry may have paid. Open reservatio
 ## Limits
 
 An undated ID costs a binary search in the file, about 30 reads with a billion old entries. A start hashes the whole file, and the audit sorts it in memory.
-We have measured none of this at that size. Equal payments under new IDs are not compared across the two ledgers, and policies must be set again.
+We have measured none of this at that size. Policies must be set again.
 
 ## An independent test
 
@@ -42,3 +42,9 @@ A successor's successor and the successor of a 0.3.0 ledger refused their old ID
 | Destroying keys does not recall votes, so a returning signer can complete one more certificate. We reasoned this, and did not reproduce it. | Later entries are void by agreement, and the old nodes are isolated. |
 | Nothing told a creditor to read its last events, which the successor lacks. | A step. |
 | The command of 0.1.0 paid files of 0.2.0 and 0.3.0 again, since only the comparison of equal payments stops it. | Open. Refusing its form of request would also refuse other clients' bulk requests with UETRs. |
+
+## Equal payments
+
+The independent test paid an old file again under a new reference, and with the command of 0.1.0. Carrying the fingerprints over would need the old memo keys and index.
+Instead the node treats the old ledger like a missing memo key: while an old payment could count, a checked transfer needs the statement that equal payments are allowed.
+That costs each file a flag for up to 14 days. The rule that an equal `MsgId` counts at any age does not reach the old ledger.

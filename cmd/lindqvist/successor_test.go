@@ -123,6 +123,8 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	for _, script := range []string{successorPayroll, "lindqvist transfer cancel " + paid.ID, "lindqvist transfer show " + paid.ID, "lindqvist transfer find " + paid.ID} {
 		devnettest.RequireText(t, debtor.runScript(0, "! ("+script+")"), "of the preceding ledger")
 	}
+	devnettest.RequireText(t, debtor.runScript(0, "sed s/member-003/member-002/ payroll.csv > new.csv; ! lindqvist transfer --file new.csv --reference new --timeout 10s"), "allow equal payments")
+	debtor.runScript(0, "lindqvist transfer --file new.csv --reference new --allow-equal-payments")
 	creditor.waitUntilReady()
 	devnettest.RequireText(t, creditor.runScript(1, oldReturn), client.CodeIDOfPredecessor)
 	devnettest.RequireText(t, creditor.runScript(1, "lindqvist transfer show member-000/"+paid.ID), "can be on a preceding ledger")
@@ -134,7 +136,7 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 
 	debtor.runScript(0, "lindqvist audit export --output successor.export; lindqvist audit --genesis genesis.json --closing-dir second successor.export")
 	devnettest.RequireText(t, string(readFile(t, debtor.directory, "second", "closing-balances.csv")),
-		"member-000,usd,USD,83.00", "member-001,usd,USD,10.00", "member-002,usd,USD,0.00", "member-003,usd,USD,7.00")
+		"member-000,usd,USD,76.00", "member-001,usd,USD,10.00", "member-002,usd,USD,7.00", "member-003,usd,USD,7.00")
 
 	// The ID of this action is older than datedAheadID, so creditor cannot prove that it is new.
 	debtor.runScript(0, `lindqvist governance list --json > state.json; lindqvist governance revoke-payment-key --key "$KEY" --state state.json --output action.json`)

@@ -37,6 +37,26 @@ type query struct {
 
 func (q *query) isDerived() bool { return q.origin != protocol.Origin{} }
 
+func (q *query) getWindow() time.Duration {
+	if q.content.HasEndToEndID {
+		return messageWindow
+	}
+	return rowWindow
+}
+
+// checkPredecessors fails while a payment on a preceding ledger, which the node does not hold, could refuse the transfer of q.
+func (c *Check) checkPredecessors(q *query) error {
+	switch {
+	case len(c.network.Predecessors) == 0:
+	case q.isReleasedCommand:
+		return fmt.Errorf("%w on the preceding ledger", ErrUnavailable)
+	case c.isWithin(q.getWindow(), 0):
+		return fmt.Errorf("%w on the preceding ledger, whose payments count until %s; if none of these payments was made there, allow equal payments",
+			ErrUnavailable, c.network.StartTime.Add(q.getWindow()).Format(time.RFC3339))
+	}
+	return nil
+}
+
 // CheckTransfer returns the latest payment because of which transfer, whose memo is plaintext, must be refused, or nil.
 // It sets the fingerprint of transfer. That has a CheckedSlot of 0 unless the transfer passes.
 func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbuilder.DuplicateCheck) (*Payment, error) {
@@ -93,6 +113,9 @@ func (c *Check) loadMemoKeys() (err error) {
 func (c *Check) findEqualPayment(transfer *protocol.Operation, q *query) (*Payment, error) {
 	if len(c.gaps) > 0 {
 		return nil, errHistoryGap
+	}
+	if err := c.checkPredecessors(q); err != nil {
+		return nil, err
 	}
 	if payment, isCached := c.paymentsByQuery[*q]; isCached || c.memoKeysErr != nil {
 		return payment, c.memoKeysErr
@@ -181,11 +204,7 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 }
 
 func (s *transferSearch) isRecent(payment *Payment) bool {
-	window := rowWindow
-	if s.content.HasEndToEndID {
-		window = messageWindow
-	}
-	return payment.IsReserved || payment.Position >= s.sincePosition || s.isWithin(window, payment.Slot)
+	return payment.IsReserved || payment.Position >= s.sincePosition || s.isWithin(s.getWindow(), payment.Slot)
 }
 
 // isMatch reports whether entry, whose transfer is earlier, has one of the keys of the search.
