@@ -56,3 +56,8 @@ Commit 9e661b5e ran on 50 other machines of the same kind, once per row, at 8,00
 
 The cycle has ended, and the datagrams' loss in `steady` fell from 5.5% to 0.5%. Shard repair now multiplies the traffic instead. Beside a crashed third on `harsh`,
 14,000 requests caused 4.6 GB of shards and gave 208 blocks. Under `echoed-threshold`, repairs were 35 GB and pulls 21 GB, beside 40 GB of regular shards.
+
+## 400 nodes
+
+With subscribers, the 300 plain members receive only filtered blocks. Question 3 remains: do they change the result of the 100 signers? Each of 100 machines runs one signer
+and three plain members, which also halves the load on each tunnel.
