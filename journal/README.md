@@ -244,6 +244,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Review of the tests that changed with version 4](version-4-test-review.md): weakened tests were corrected, and the system passed them. *Builds of 0.4.0.*
 - [Review of the uplink's pacer and of the datagrams](network-review.md): a longer route counted as a full uplink; no defect in keys or parser. *Builds of 0.4.0.*
 - [An independent test of old IDs and of the recovery of own entries](independent-test-of-old-ids.md): no double payment, lost entry or wrong response. *Builds of 0.4.0.*
+- [An independent test of payment files, protobuf and the capacity](independent-test-of-files.md): no double payment or wrong response, and a larger burst rejected. *Builds of 0.4.0.*
 
 ## Bugs
 

@@ -46,7 +46,7 @@ These runs converted transactions on one core, by mistake: the command always ha
 ## What remains
 
 - **The [peak rate](peak-rate.md) alone exceeds both limits for sending.** A member may be 40,000 operations ahead of 15,000/s, so 100,000 rows take 4 s after the plan.
-  We estimate that a row with an ISO memo counts 1.4 times, which gives over 6 s. A burst of 150,000 would remove that. We left it, because it protects the other members, and `greedy` was not run with it.
+  We estimate that a row with an ISO memo counts 1.4 times, which gives over 6 s. A burst of 150,000 would remove that. We left it, because it [slowed the other members](independent-test-of-files.md#rejected-a-burst-that-holds-one-file) in `greedy`.
 - A pacs.008 rerun is bound by the command's serial stages: the parser, the totals and the pacs.002.
 - The event replay gained nothing: the command's JSON encoder and its one write per event bound it. The node's CPU time fell by about a quarter.
 - A rerun still looks up singly the retries of rejected rows, and the memo digests of a token without `read_memos`.
