@@ -11,7 +11,7 @@ All used real processes on one busy machine. "The earlier build" is cf9ab795, wh
 |---|---|
 | CSV and pacs.008 files, with and without IDs, sent by 0.1.0, 0.2.0 and 0.3.0. Rerun against 0.3.0, and during and after the activation, with concurrent retries and under another reference. | Each row was paid at most once. Files of 0.1.0 are refused, as documented. |
 | Files of up to 12,000 rows whose command was killed, while a primary and a subscriber were killed, wiped or paused. Rerun at those, at a secondary and through HAProxy. | All 114,000 rows of the last run were paid once. |
-| About 2,000 reruns at pruned and recovering nodes, with a duplicate window of 70 s, also under another reference or without the IDs | Each was a repeat or was refused. |
+| 1,746 reruns at pruned and recovering nodes, with a duplicate window of 70 s, also under another reference or without the IDs | Each was a repeat or was refused. |
 | Generated documents and memos, against the earlier build's parser, encoder and `FindIdentity` | Equal for 198,846 documents, of which 40,018 were valid, and 325,788 edited memos, of which 82,537 were plain. |
 | 84 files as editors and spreadsheets save them, as reruns | The earlier build's dry run printed the same for each. |
 | Python's protobuf library against JSON: 31 transfers under five tokens, 20 empty, malformed or oversized bodies, statements, look-ups and revoked streams | The same codes and values. No truncated body paid. |
