@@ -11,9 +11,32 @@ in one step, and four nodes 300,000/s. **The changes here miss all four.** They 
 |---|---|---|
 | Shard repair reads a block when it is requested. Each signer had held every decoded block for 8 s. | A heap profile: 148 of 211 MB | Peak memory at 25,000/s: 533 to 373 MiB. Release 0.3.0 takes 362 to 370. |
 | [A shared sequence](shared-sequence.md) | The blocked operations of the outbox | p99 at 25,000/s: 0.80 to 0.65 s. Median at 150,000/s: 3.9 to 2.0 s. |
-| A repair waits 60 ns longer for each byte of the median block above 2 MiB | Repair shards were 18 to 46% of the blocks' bytes on a healthy network | With the shared sequence: 0 to 5% at 90,000/s, and 10 to 19% at 150,000/s |
+| A repair waits 60 ns longer for each byte of the median block above 2 MiB. At the default capacity it does not: an attack also grows blocks, and a fault test failed. | Repair shards were 18 to 46% of the blocks' bytes on a healthy network | With the shared sequence: 0 to 5% at 90,000/s, and 10 to 19% at 150,000/s |
 | The heap limit and the block cache follow the [capacity](governed-capacity.md) | A heap at its limit of 1,200 MiB | Not measured alone. The collector had 8% of that node's time. |
 | No prefetch for a deferred batch | A profile in an overload | By that profile, an eighth of execution. Nothing otherwise. |
+
+## Result
+
+Release 0.3.0 and commit 3d6ff758 alternated three times under one driver, on an idle AMD EPYC, for 18 s from a cold start. **The ledgers were in memory, so an fsync cost nothing.**
+The release had the highest quota weight. No history had a violation. The host was slower during the first pair.
+
+```sh
+lindqvist-lab bench --nodes 6 --signers 6 --producers 5 --parties 5 --rate 25000 --network lan --accounts 300000 --duration 12s
+lindqvist-lab bench --scenario throughput --rate 90000 --cores-per-node 2 --first-core 10 --accounts 300000 --duration 12s
+```
+
+| | Release 0.3.0 | Now | Limit |
+|---|---|---|---|
+| 25,000/s: signer, µs per transfer above its idle cost | 8.8, 5.7, 5.4 | 8.0, 6.5, 6.5; ratios **0.91, 1.14, 1.20** | 0.6 |
+| Busiest node, µs | 29.7, 23.5, 21.9 | 23.8, 20.7, 21.0; ratios **0.80, 0.88, 0.96** | 0.4 |
+| p99, s | 0.69, 0.64, 0.68 | 0.69, 0.64, 0.64 | |
+| Peak memory, MiB | 344, 347, 345 | 351, 346, 345 | |
+| 7 nodes of 2 cores, `wan`, 90,000/s: % refused | 31, 13, 10 | **4.8**, 0, **3.0** | None at 150,000/s |
+| 4 nodes on 20 cores, `lan`, 150,000/s: % refused | Not run | **20**, 0, **6.4** | None at 300,000/s |
+| `max-size` on real packets, 25 nodes: p99 after the lead-in; in it, s | Not run | 1.41, 1.46, 1.44; 2.48, 2.54, 2.95 | 3; 5 |
+
+The runs without refusals had a p99 of 2.66 s at 90,000/s and 2.02 s at 150,000/s. The signer's rise was not traced; a second hash per memo and more batch signatures are the candidates.
+`max-size` has the faster growth that the default capacity has since lost. Its 25 nodes write 400 MB/s, so its misses on one shared disk are probably the disk's. We did not repeat those.
 
 ## Remaining distance
 

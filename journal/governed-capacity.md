@@ -10,7 +10,7 @@ giving every member the highest weight. A real genesis cannot do that: only a vo
 ## Decision
 
 Version 4 has the parameter `capacity_per_second`. Each constant keeps its tuned value at the default of 50,000, and scales from there.
-So the default network changes only in its quotas and in the growth rule, and a ledger of version 3 needs no second vote.
+So the default network changes only in its quotas, and a ledger of version 3 needs no second vote.
 
 | Limit | Cap before, transfers/s | Now |
 |---|---|---|
@@ -38,7 +38,11 @@ A doubling takes half a rotation and a notarization, so a step from nothing to 1
 | Four times the majority's size | Ordinary blocks at 8,000/s would already raise the limit above the base. |
 | A demand that producers state in the header | A producer sees only what routers send, and they send no more than fits. A hint from the routers would let any member raise the limit without using its quota. |
 | A window of the last few blocks | Ten consecutive blocks can have a Byzantine majority. |
-| **Eight times the size that more than two thirds have reached, if that is three quarters of the base** | Chosen. At least half of the honest producers must have filled their blocks. It ends at 1.5 times the capacity, which is 3.7 MiB by default. |
+| **Eight times the size that more than two thirds have reached, if that is three quarters of the base** | Chosen. At least half of the honest producers must have filled their blocks. It ends at 1.5 times the capacity. |
+
+**It applies only above the default capacity.** At first it applied to all, and `TestBlocksThatOneRegionLacksKeepThePromisedLatency` failed. At 20,000/s, that attack fills the honest
+blocks, and the Byzantine ones then grew to 3.7 MiB. The settled p99 exceeded 4 s in 15 of 24 seeds, against 6 without the rule. A network with a higher capacity
+has that exposure, and no attack has been run at such a capacity.
 
 ## Measurements
 
@@ -52,5 +56,11 @@ The earlier commit has the highest weight, except in `greedy`. No history had a 
 | `greedy`, 7 nodes: the others' p99 in the worst phase | 1.30, 1.24, 1.16 | **1.61, 1.32, 1.45** | 2 |
 | A step to 100,000/s on 7 nodes that lack the CPU time: % refused | 28, 13, 13 | 10, 6, 7 | |
 
+These runs preceded that restriction.
+
 `greedy` got slower because its member may now send half as much again. `payroll` meets its limits with both commits, so
 [the misses that we blamed on the base limit](base-block-limit.md) needed a busy machine as well.
+
+**A step from nothing to the default capacity is not free of refusals.** Ten nodes on 12 cores, on `wan`, refused 2.1, 2.2 and 3.3% of 18 s at 50,000/s, also before the restriction. In two of the runs all refusals were in the
+first 6 s, and the p99 afterwards was 1.65 and 2.47 s. The probable cause is that the backlog during the blocks' growth exceeds the admission window.
+Above the default, the window allows 2 s for that. At the default it does not, because a larger window [made true overloads miss their limit](admission-window.md).

@@ -41,12 +41,12 @@ func TestCapacityIsAParameterOfVersion4(t *testing.T) {
 // These values are rules of version 4. A difference means that this build would fork the ledger.
 func TestLimitsDeriveFromTheCapacity(t *testing.T) {
 	for capacity, expected := range map[int]struct {
-		highest                   protocol.BlockLimits
-		nominalPercent, quotaRate int
+		highest                                       protocol.BlockLimits
+		supermajorityCount, nominalPercent, quotaRate int
 	}{
-		0:       {protocol.BlockLimits{SizeBytes: 8 << 20, OperationCount: 20_000, SignatureCount: 2048}, 174, 15_000},
-		10_000:  {protocol.BlockLimits{SizeBytes: 1_677_721, OperationCount: 5000, SignatureCount: 2048}, -46, 3000},
-		150_000: {protocol.BlockLimits{SizeBytes: 16 << 20, OperationCount: 60_000, SignatureCount: 6144}, 723, 45_000},
+		0:       {protocol.BlockLimits{SizeBytes: 8 << 20, OperationCount: 20_000, SignatureCount: 2048}, 0, 0, 15_000},
+		10_000:  {protocol.BlockLimits{SizeBytes: 1_677_721, OperationCount: 5000, SignatureCount: 2048}, 0, 0, 3000},
+		150_000: {protocol.BlockLimits{SizeBytes: 16 << 20, OperationCount: 60_000, SignatureCount: 6144}, 5, 723, 45_000},
 	} {
 		genesis := protocoltest.NewFixture(7, 7, 7).Genesis
 		genesis.Configuration.Parameters.CapacityPerSecond = capacity
@@ -55,7 +55,7 @@ func TestLimitsDeriveFromTheCapacity(t *testing.T) {
 		require.Equal(t, expected.highest, epoch.GetHighestBlockLimits(genesis.Timing))
 		require.Equal(t, protocol.GrowthRule{
 			BaseLimits:  protocol.BlockLimits{SizeBytes: 1_398_102, OperationCount: 5000, SignatureCount: expected.highest.SignatureCount},
-			QuorumCount: 4, WindowSlots: 28, SupermajorityCount: 5, NominalPercent: expected.nominalPercent,
+			QuorumCount: 4, WindowSlots: 28, SupermajorityCount: expected.supermajorityCount, NominalPercent: expected.nominalPercent,
 		}, epoch.GetGrowthRule(genesis.Timing))
 		require.Equal(t, expected.quotaRate, epoch.GetQuotaRate(protocol.DefaultQuotaWeight))
 		require.Equal(t, expected.quotaRate, epoch.GetPeakRate(0))

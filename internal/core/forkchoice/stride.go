@@ -33,7 +33,8 @@ type strideState struct {
 	samples map[protocol.MemberIndex]blockSample
 	// medianDelay includes the spread to the last node.
 	medianDelay time.Duration
-	// growthDelay is the time that the median block needs for its bytes above maxOrdinarySizeBytes.
+	// growthDelay is the time that the median block needs for its bytes above maxOrdinarySizeBytes. Up to the default
+	// capacity it is zero, because an attack also makes blocks grow, and then needs prompt repairs.
 	growthDelay time.Duration
 	// final is the block from which the schedule was computed.
 	final *dag.Block
@@ -107,7 +108,9 @@ func (s *Selector) updateMedianDelay() {
 	medianDelay := max(0, computeMedian(delaySamples, func(sample blockSample) time.Duration { return sample.delay }))
 	latestSizeBytes := computeMedian(sizeSamples, func(sample blockSample) uint32 { return sample.sizeBytes })
 	s.strides.medianDelay = medianDelay + min(time.Duration(latestSizeBytes)*spreadPerByte, medianDelay/2)
-	s.strides.growthDelay = time.Duration(max(0, int(latestSizeBytes)-maxOrdinarySizeBytes)) * spreadPerByte
+	if s.strides.growthDelay = 0; s.Network.GetCurrentEpoch().Parameters.GetCapacity() > protocol.DefaultCapacityPerSecond {
+		s.strides.growthDelay = time.Duration(max(0, int(latestSizeBytes)-maxOrdinarySizeBytes)) * spreadPerByte
+	}
 }
 
 func computeMedian[Value cmp.Ordered](samples []blockSample, getValue func(blockSample) Value) Value {
