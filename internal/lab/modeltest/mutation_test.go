@@ -42,7 +42,7 @@ var mutations = []mutation{
 	{"no fingerprint check in execution", ruleFingerprints, "core/ledger/fingerprints.go", "«next.otherOriginSlot > checkedSlot»", false},
 	{"no search for equal payments", ruleFingerprints, "server/duplicatecheck/transfers.go", "«s.isRecent(payment)»", false},
 	{"outdated memo key", ruleFingerprints, "core/ledger/fingerprints.go", "(«isKeyOutdated» ||", false},
-	{"5 days for messages", ruleFingerprints, "server/duplicatecheck/transfers.go", "if «s.content.HasEndToEndID»", false},
+	{"5 days for messages", ruleFingerprints, "server/duplicatecheck/transfers.go", "if «q.content.HasEndToEndID»", false},
 	{"search across a gap", ruleFingerprints, "server/duplicatecheck/transfers.go", "«len(c.gaps) > 0»", false},
 	{"no search for equal returns", ruleFingerprints, "server/duplicatecheck/returns.go", "«total > 0» && !allowsEqual", false},
 	{"no manifest", ruleManifests, "paymentfile/manifest.go", "if «p.manifest == nil»", true},
