@@ -71,6 +71,8 @@ func TestByzantineRegionAmongFewProducersKeepsThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
 	for _, behavior := range []string{"false-region-large", "false-region-voting-large"} {
 		scenario := Scenario{Name: "byzantine", Behaviors: []string{behavior}, MemberCount: 20, TransfersPerSecond: 8000, Duration: 30 * time.Second}
-		runSeedsOnHarsh(t, liveVersions, scenario, 3, func(t *testing.T, config Config) { runWithinPromisedLatency(t, config) })
+		runOnEachTransport(t, scenario, func(t *testing.T, scenario Scenario) {
+			runSeedsOnHarsh(t, liveVersions, scenario, 3, func(t *testing.T, config Config) { runWithinPromisedLatency(t, config) })
+		})
 	}
 }

@@ -39,6 +39,18 @@ func requirePromisedLatency(t *testing.T, scenario Scenario, maxSettledLatency t
 	}
 }
 
+// runOnEachTransport calls test in parallel with scenario on datagrams and on TCP alone.
+func runOnEachTransport(t *testing.T, scenario Scenario, test func(t *testing.T, scenario Scenario)) {
+	for name, isTCPOnly := range map[string]bool{"datagrams": false, "TCP": true} {
+		variant := scenario
+		variant.IsTCPOnly = isTCPOnly
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, variant)
+		})
+	}
+}
+
 func TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
 	for _, scenario := range []Scenario{

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With 1% loss and 25 producers, a third that withholds large blocks and echoes preferences delays a few transfers beyond 12 s."""
+"""On TCP with 1% loss and 25 producers, a third that withholds large blocks and echoes preferences delays a few transfers beyond 12 s."""
 
 from simulated_attack import report_attack_latency
 

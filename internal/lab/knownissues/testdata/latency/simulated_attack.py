@@ -13,8 +13,8 @@ SEED_COUNT = 12
 
 
 def report_attack_latency(behavior: str, node_count: int) -> None:
-    """Report whether the p99.9 of any seed exceeds FINALITY_LIMIT_S, with 1% loss on `harsh`."""
-    flags = f"--nodes {node_count} --duration 20s --loss-percent 1 --behaviors {'silent' if IS_CONTROL else behavior}"
+    """Report whether the p99.9 of any seed exceeds FINALITY_LIMIT_S, with 1% loss on `harsh` and without datagrams."""
+    flags = f"--nodes {node_count} --duration 20s --loss-percent 1 --datagrams=false --behaviors {'silent' if IS_CONTROL else behavior}"
     command = [get_binary("lindqvist-lab"), "simulate", "--scenario", "byzantine", "--network", "harsh", "--seeds", str(SEED_COUNT), *flags.split()]
     output = subprocess.run(command, capture_output=True, text=True).stdout
     latencies_s = sorted(map(float, re.findall(r"^seed \d+:.* p99\.9 ([\d.]+) s", output, re.MULTILINE)))
