@@ -60,4 +60,25 @@ The cycle has ended, and the datagrams' loss in `steady` fell from 5.5% to 0.5%.
 ## 400 nodes
 
 With subscribers, the 300 plain members receive only filtered blocks. Question 3 remains: do they change the result of the 100 signers? Each of 100 machines runs one signer
-and three plain members, which also halves the load on each tunnel.
+and three plain members.
+
+Commit 9003bbc0 ran each row once on `wan`, with 10 million accounts, single requests at 8,000/s, and a main phase of 40 s. No history had a violation.
+
+| Scenario | p50, s | p99 of the worst region, s | Limit | Release 0.3.0, on 200 machines |
+|---|---|---|---|---|
+| `steady` | 1.04 | 2.08; lead-in 4.52 | 2 | p50 3.1, and 7% refused |
+| `crash` | 2.04 | 3% refused, all in one region; the others 5.3 to 6.0 | 3 | Not run |
+| `byzantine` | 4.35 | 17.0, and none refused | 4 | p50 7.8, and 16% refused |
+| `steady` at 25,000/s in bulk, for 30 s | 6.16 | 41% refused; 14,500/s were final | | Not run |
+
+**They do change it: every row misses its limit, and is worse than with 100 nodes.** The builds and machines differ too, so we cannot attribute all of that to the plain members.
+
+- In `crash`, the only node of that region that fell behind was a busy plain member. Its machine lost up to 60% of its CPU time to other tenants, and had none to spare.
+- The archive was the largest traffic: 47 of 115 GB in `steady`. It yields only to a queue on the link, and these tunnels are short of CPU time instead.
+- Shard repair cost 4.4 GB in `steady` for 134 blocks, and 17 GB under `byzantine`.
+
+## Answer
+
+The release failed because of its own share: TCP's slow start on rarely used long paths, and a redundant coding that late blocks kept switched on. The runs show that failure with only
+100 nodes, and this build ends it for a healthy network. What remains is traffic that competes with blocks when CPU time or bandwidth is short: repairs, pulls and the archive.
+We have not separated the machines' share of the remaining latency. The next run should compare `"all"` with `"share"` on the same machines, and replace those that lose over 20%.
