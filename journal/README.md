@@ -24,6 +24,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Finality under packet loss](packet-loss.md): a packet-loss mode with a higher Δ took the p99 at 1% loss from 9.8 to 5.3 s. **Replaced by datagrams and acknowledged citations.**
 - [Liveness: build variant C](liveness-choice.md): variant C with a lower base block limit exceeded 12 s in none of 30 seeds. **In force.**
 - [Acknowledged citations and one fallback](acknowledged-citations.md): producers cite what signers hold, and coordination is the one fallback. **In force.**
+- [Coordination on real links](coordination-on-real-links.md): support needs all but a third, repair pauses while finality is overdue, and signers that do not vote relay last. **In force.**
 - [Design S: acknowledged citations and sync rounds](single-mode.md): sync rounds depend on one rotating producer, and missed 12 s. **Partly rejected.**
   - [single-mode.patch](single-mode.patch): the prototype; rejected as a whole.
 - [Header-first consensus (design H)](header-first.md): votes on headers shortened attack tails, but depend on one rotating producer. **Rejected.**
@@ -53,7 +54,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [The collapse on full links](full-links.md): one pacer per uplink, and budgets for repeats. **Partly replaced by packet trains.**
   - [full-links-routing-margin.patch](full-links-routing-margin.patch): a routing margin of one block's upload; rejected.
 - [Block broadcast](broadcast.md): Reed-Solomon shards through regional relays; trees lost. **Partly replaced by subscribers.**
-- [Shard repair](shard-repair.md): a third of the signers' shards reconstruct a withheld block. **In force.**
+- [Shard repair](shard-repair.md): a third of the signers' shards reconstruct a withheld block. **In force, except while finality is overdue.**
 - [Who receives the memos: filtered blocks against dispersal](memo-delivery-options.md): whole blocks for signers and producers; seven alternatives, including dispersal, lost. **Partly rejected.**
   - [memo-delivery-options.patch](memo-delivery-options.patch): the prototype in the simulator; rebuilt.
 - [Subscribers](subscribers.md): a node without a role receives only its own memos, and fits in 20 Mbit/s. **In force.**
@@ -253,8 +254,8 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 
 ### Open
 
-- [Under packet loss, an attack's onset delayed transfers](bug-attack-onset-with-loss.md): reduced, and still open.
-- [A Byzantine region kept its quarantine away](bug-byzantine-region-voids-reports.md): reduced, and still open.
+- [Under packet loss, an attack's onset delayed transfers](bug-attack-onset-with-loss.md): reduced, and still open without datagrams.
+- [A Byzantine region kept its quarantine away](bug-byzantine-region-voids-reports.md): replaced by acknowledged citations; [what remains](coordination-on-real-links.md#on-the-machines).
 - [Network change is slow](bug-network-change-is-slow.md): reduced, and still open.
 - [Lossy near producer delays bulk](bug-lossy-near-producer-delays-bulk.md): open without datagrams.
 - [On real TCP, packet loss delays transfers far beyond 12 s](bug-crashed-third-with-real-loss.md): fixed by datagrams, and open as `blocked-udp-with-loss` without them.

@@ -13,7 +13,7 @@ Figures are simulated, on the tuning seeds 1 to 3 unless noted, for 30 s: the me
 | A signer without a current inventory prevents no citation | An idle network, a partition and release 0.3.0 then need no special case. `mixed`, `wan`, 25 nodes, before shard repair: 2.5 (2.6), against 4.5 (8.2) with a strict quorum. |
 | The past of the previous own block stays citable | Otherwise nothing announces a partition's branch (reasoned). |
 | A signer prefers no block that omits acknowledged blocks of over a third of the producers | Under `echoed-unmerged`, an empty Byzantine chain stayed ahead and was finalized without transfers. `harsh`, 20 nodes: 7.1 (7.6), against 11.7 (15.3) on two seeds; 50 nodes: 6.7 (7.5). |
-| The rank timeout is 2Δ, not 3Δ | 20 nodes: `echoed-threshold` on `harsh` 5.9 (6.4), against 6.3 (7.9); `mixed` on `wan` 2.5 (2.5), against 2.7 (3.2); `echoed-unmerged` 11.7, against 19.1. |
+| The rank timeout was 2Δ, not 3Δ, until [a later test](coordination-on-real-links.md) | 20 nodes: `echoed-threshold` on `harsh` 5.9 (6.4), against 6.3 (7.9); `mixed` on `wan` 2.5 (2.5), against 2.7 (3.2); `echoed-unmerged` 11.7, against 19.1. |
 | The overdue timeout is two rounds and 6Δ | A count of slots does not follow jitter or short slots (reasoned). |
 | A capped step may take the slot after the anchor's | At 20,000 transfers/s, a trace showed votes 3 s after the agreement. The mean stayed at 8.4 (9.7), so no gain is shown. |
 | The tentative chain follows the supported block | Not measured by itself. 17 to 32% of the results are still reversed under the echoing attacks, and 4 to 12% under `mixed`. |

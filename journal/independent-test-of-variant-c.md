@@ -48,3 +48,23 @@ No run has a comparison with the previous liveness modes.
 A secondary's promotion, the loss of unsynced writes, 25 nodes at 8,000/s, and two of the worst three attacks.
 The attacks `split-acknowledgments`, `alternating-acknowledgments` and `two-majorities` were written and compile, but never ran.
 They have since become [attacks of the lab](../internal/lab/byzantine/forged_inventories.go).
+
+They are in [forged-inventories.patch](forged-inventories.patch).
+
+## The same on an idle machine
+
+The old modes (cf9ab795) and C (with demotion) then ran alternately, three times each, on 32 cores that were 32 to 39% busy. Each cell has the three runs.
+
+| Case | Old modes | C |
+|---|---|---|
+| `mixed`, 5% loss: p99 of the worst region | 3.9, 3.6, 5.8 | 5.1, 5.9, 5.8 |
+| `echoed-threshold`, the same | 3.9, 5.5, 5.8 | 5.3, 2.8, 3.3 |
+| 5 of 7, all killed, and two of the next five are 20 s behind: finality resumes | 16.4, 15.6, 17.3 | 16.4, 15.6, 18.3 |
+| 40/60 split for 25 s: finality resumes | 7.7, 8.1, 7.9 | 8.0, 7.7, 7.7 |
+| Upgrade with 1 of 7 down, one node every 6.7 s: refused | 2,351, 2,675, 2,481 | 2,207, 4,155, 2,179 |
+
+No Byzantine run had a refusal, so those results above were CPU starvation. The other three are the product's, are not due to C, and are not fixed.
+
+- **Split.** Reconnecting takes 3.5 s, exchanging the branches 3 s, and the votes 1.5 s: about 13 round trips of 600 ms. The simulator, which keeps its connections, resumes within 1 s.
+- **Restart.** Connecting takes 3.5 s. The lagging signers then fetch 15 s of blocks in 8 s, over new TCP connections with loss, and the first vote follows after another 3 s, probably at the next nominator's turn.
+- **Upgrade.** The refusals are mostly those of the restarted node, until it is ready. The schedule can restart the next node before that, which removes the quorum. The histories had no violation.

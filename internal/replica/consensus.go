@@ -116,8 +116,9 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		r.applyEffects(r.sequencer.addOutput(output))
 	}
 	r.applyEffects(effects{envelopes: output.Messages})
-	if len(output.Repair.Turns) > 0 {
-		r.peers.repairer.RequestBlocks(output.Repair.Turns, output.Repair.Held)
+	r.peers.repairer.SetSuspended(c.core.GetSchedule().IsOverdue)
+	if len(output.MissingTurns) > 0 {
+		r.peers.repairer.RequestBlocks(output.MissingTurns)
 	}
 	for _, block := range output.AcceptedBlocks {
 		r.peers.repairer.AddBlock(block)
@@ -140,6 +141,7 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 	}
 	linkDelay := c.core.GetLinkDelay(now)
 	r.peers.broadcaster.SetQueueDelay(linkDelay)
+	r.peers.broadcaster.SetAbsentSigners(c.core.GetAbsentSigners())
 	conditions := submission.Conditions{Schedule: *c.core.GetSchedule(), QueueDelay: max(c.queueMeter.getDelay(now), linkDelay/linkDelayDivisor)}
 	conditions.HasLinkDelay = linkDelay > 0
 	conditions.Schedule.BlockGrowthPercent = c.blockGrowthPercent

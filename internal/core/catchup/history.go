@@ -63,7 +63,7 @@ func (f *Fetcher) PollHistory(now time.Time) time.Time {
 			h.hasSource = h.hasSource && !state.isInFlight // Its request has timed out.
 			peer = f.peers.chooseLive(f.Network.GetPeerEpoch().Peers)
 		}
-		f.startRequest(now, state, peer, assumedBlockSizeBytes)
+		f.startRequest(now, state, peer, assumedHistorySizeBytes)
 		f.outgoing = append(f.outgoing, protocol.NewEnvelope(peer, &HistoryRequest{AfterSlot: f.history.getLastSlot()}))
 	}
 	return state.dueAt

@@ -13,6 +13,8 @@ const (
 	overdueMargin         = 50 * time.Millisecond
 	overdueBytesPerSecond = 4 << 20
 	maxMissCount          = 8
+	// Round trips that differ by less than 1 / equalDistanceDivisor are equal.
+	equalDistanceDivisor = 8
 	// rareBlockAge is the age up to which a missing block may be one that few nodes have.
 	rareBlockAge = 12 * time.Second
 )
@@ -42,7 +44,8 @@ func (f *Fetcher) addRootHolders(now time.Time, entry *pendingBlock, start root)
 			if !isCertified {
 				added.dueAt = now.Add(f.getHolderDelay(now, entry, member))
 			}
-			entry.holders = append(entry.holders, added)
+			// Among equal holders, each node asks another first.
+			entry.holders = slices.Insert(entry.holders, f.peers.random.IntN(len(entry.holders)+1), added)
 		}
 	}
 }
@@ -59,8 +62,8 @@ func (f *Fetcher) findBestHolder(now time.Time, entry *pendingBlock) (best *hold
 		if state := f.peers.getState(other.member); other.isAsked || now.Before(other.dueAt) || state.inFlightBytes >= maxPeerInFlightBytes || !f.peers.isLive(other.member) {
 			continue
 		}
-		if best == nil || cmp.Or(f.peers.compareMisses(other.member, best.member),
-			cmp.Compare(f.peers.getRoundTripTime(other.member), f.peers.getRoundTripTime(best.member))) < 0 {
+		if best == nil || cmp.Or(cmp.Compare(f.peers.getMissScore(other.member), f.peers.getMissScore(best.member)),
+			f.peers.compareDistances(other.member, best.member)) < 0 {
 			best = other
 		}
 	}
@@ -90,6 +93,28 @@ func (f *Fetcher) preemptRequest(now time.Time, state *request, next *holder) {
 
 func (p *peerSelector) compareMisses(a, b protocol.MemberIndex) int {
 	return cmp.Compare(p.getState(a).missCount, p.getState(b).missCount)
+}
+
+// compareDistances treats the members of one region, and those with similar round trips, as equally distant. Otherwise a whole
+// region would ask the same one.
+func (p *peerSelector) compareDistances(a, b protocol.MemberIndex) int {
+	if members := p.getHolderEpoch().Members; int(max(a, b)) < len(members) && members[a].Region == members[b].Region {
+		return 0
+	}
+	first, second := p.getRoundTripTime(a), p.getRoundTripTime(b)
+	if (first - second).Abs() < max(first, second)/equalDistanceDivisor {
+		return 0
+	}
+	return cmp.Compare(first, second)
+}
+
+// getMissScore counts the absence of a signer as absenceMissCount misses.
+func (p *peerSelector) getMissScore(member protocol.MemberIndex) int {
+	const absenceMissCount = maxMissCount / 2
+	if p.isAbsent(member) {
+		return p.getState(member).missCount + absenceMissCount
+	}
+	return p.getState(member).missCount
 }
 
 func (s *peerState) recordMiss() { s.missCount = min(s.missCount+1, maxMissCount) }

@@ -16,8 +16,6 @@ func (f *Fetcher) RequireListed(now time.Time, hash protocol.Hash, holders []pro
 	if f.isHistoryOnly || slices.ContainsFunc(f.listedRoots, func(listed root) bool { return listed.block.hash == hash }) {
 		return
 	}
-	// Among equally distant holders, each node asks another first.
-	f.peers.random.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
 	reason := pendingBlock{referenceSlot: f.Network.GetSlotAt(now), chargedPeer: f.Self, sources: holders}
 	if entry := f.requireBlock(now, hash, &reason); entry != nil {
 		listed := root{block: entry, sources: holders, addedAt: now}

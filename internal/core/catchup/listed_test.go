@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,4 +29,23 @@ func TestListedBlocksThatNobodyServesAreBoundedAndDropped(t *testing.T) {
 	require.Equal(t, maxListedRootCount, d.GetStatistics().PendingCount)
 	d.Advance(d.now.Add(rareBlockAge + unneededLifetime))
 	require.Zero(t, d.GetStatistics().PendingCount)
+}
+
+// unevenPeers are about equally distant, and the lowest index is the nearest.
+type unevenPeers struct{}
+
+func (unevenPeers) GetRoundTripTime(member protocol.MemberIndex) (time.Duration, bool) {
+	return 600*time.Millisecond + time.Duration(member)*time.Millisecond, true
+}
+
+func TestPullsSpreadOverEquallyDistantHoldersThatVote(t *testing.T) {
+	d, askedCounts := newPullDriver(), map[protocol.MemberIndex]int{}
+	d.peers.view = unevenPeers{}
+	d.SetAbsentSigners([]protocol.MemberIndex{1, 2})
+	for index := range 64 {
+		hash := newNumberedHash(1 + index)
+		d.RequireListed(d.now, hash, []protocol.MemberIndex{1, 2, 3, 4, 8})
+		askedCounts[d.findBestHolder(d.now, d.pending[hash]).member]++
+	}
+	require.ElementsMatch(t, []protocol.MemberIndex{3, 4, 8}, slices.Collect(maps.Keys(askedCounts)))
 }

@@ -46,6 +46,8 @@ type peerSelector struct {
 	states   map[protocol.MemberIndex]*peerState
 	ranking  []protocol.MemberIndex // The members of reachable regions, best first.
 	rankedAt time.Time
+	// absentSigners do not vote, and so probably serve no block either.
+	absentSigners []protocol.MemberIndex
 }
 
 func (p *peerSelector) getState(member protocol.MemberIndex) *peerState {
@@ -65,6 +67,13 @@ func (p *peerSelector) getRoundTripTime(member protocol.MemberIndex) time.Durati
 func (p *peerSelector) isLive(member protocol.MemberIndex) bool {
 	_, isLive := p.view.GetRoundTripTime(member)
 	return isLive && member != p.self
+}
+
+// SetAbsentSigners sets the signers that are asked last for a recent block.
+func (f *Fetcher) SetAbsentSigners(signers []protocol.MemberIndex) { f.peers.absentSigners = signers }
+
+func (p *peerSelector) isAbsent(member protocol.MemberIndex) bool {
+	return slices.Contains(p.absentSigners, member)
 }
 
 // chooseLive returns a random live member of candidates, or else a live holder, a live peer, or any other peer.
@@ -89,7 +98,7 @@ func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.Me
 func (p *peerSelector) chooseRegionPeer() (protocol.MemberIndex, bool) {
 	epoch := p.network.GetPeerEpoch()
 	region := epoch.Members[p.self].Region
-	member := p.chooseLive(p.getHolderEpoch().GetRegionHolders(region))
+	member := p.chooseLive(slices.DeleteFunc(slices.Clone(p.getHolderEpoch().GetRegionHolders(region)), p.isAbsent))
 	return member, epoch.Members[member].Region == region && p.isLive(member)
 }
 

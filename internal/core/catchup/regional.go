@@ -56,7 +56,9 @@ func (f *Fetcher) getHolderDelay(now time.Time, entry *pendingBlock, member prot
 		if f.isSubscriber() { // Nobody could poll it.
 			order = append(order, f.Self)
 		}
-		order = slices.DeleteFunc(order, func(member protocol.MemberIndex) bool { return member != f.Self && !f.peers.isLive(member) })
+		order = slices.DeleteFunc(order, func(member protocol.MemberIndex) bool {
+			return member != f.Self && (!f.peers.isLive(member) || f.peers.isAbsent(member))
+		})
 		entry.poll.predecessors = order[:max(0, slices.Index(order, f.Self))]
 	}
 	if rank := len(entry.poll.predecessors); rank >= seedCount {
@@ -89,10 +91,7 @@ func (f *Fetcher) pollRegion(current *pass, entry *pendingBlock) (awaitsSeeds bo
 	} else {
 		return awaitsSeeds
 	}
-	sizeBytes := assumedBlockSizeBytes
-	if entry.header != nil {
-		sizeBytes = f.getResponseSizeBytes(entry.header)
-	}
+	sizeBytes := f.estimateResponseSizeBytes(entry)
 	// The growth limits the copies that slow members send, and the polls for a block that does not exist.
 	poll.sentCount++
 	poll.dueAt = now.Add(f.peers.getRoundTripTime(poll.peer) + time.Duration(min(poll.sentCount, 8))*pollMargin + f.getTransferTime(sizeBytes, pollBytesPerSecond))

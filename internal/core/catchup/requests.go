@@ -27,10 +27,11 @@ const (
 	// oldBranchCostFactor slows the download of blocks older than rareBlockAge. At the full rate, the
 	// branch from the other side of a long partition leaves no CPU for votes.
 	oldBranchCostFactor = 4
-	// assumedBytesPerSecond and assumedBlockSizeBytes set request timeouts.
-	assumedBytesPerSecond = 1 << 20
-	assumedBlockSizeBytes = 256 << 10
-	maxRetryDelay         = 4 * time.Second
+	// The assumed rate and sizes set request timeouts. A withheld block is often as large as the base limit.
+	assumedBytesPerSecond   = 1 << 20
+	assumedBlockSizeBytes   = 1400 << 10
+	assumedHistorySizeBytes = 256 << 10
+	maxRetryDelay           = 4 * time.Second
 	// A block passes about queueCount queues of a saturated node: the socket, one wait per shard, and the core's.
 	queueCount      = 8
 	maxRequestDelay = 2 * time.Second
@@ -184,10 +185,7 @@ func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
 		current.bulk = append(current.bulk, entry)
 		return
 	}
-	sizeBytes := assumedBlockSizeBytes
-	if entry.header != nil {
-		sizeBytes = f.getResponseSizeBytes(entry.header)
-	}
+	sizeBytes := f.estimateResponseSizeBytes(entry)
 	var peer protocol.MemberIndex
 	if next != nil {
 		peer, next.isAsked = next.member, true
@@ -198,6 +196,13 @@ func (f *Fetcher) requestIfDue(current *pass, entry *pendingBlock) {
 	if next != nil && !isOld {
 		f.requestPastHeaders(current, entry, peer)
 	}
+}
+
+func (f *Fetcher) estimateResponseSizeBytes(entry *pendingBlock) int {
+	if entry.header == nil {
+		return assumedBlockSizeBytes
+	}
+	return f.getResponseSizeBytes(entry.header)
 }
 
 // requestPastHeaders accompanies a request for an unknown block, so that a missing branch takes two

@@ -73,7 +73,7 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 			startSlot: max(network.GetSlotAt(now), stored.Head.Checkpoint.Slot), // The clock may be behind.
 		},
 		acknowledgments: acknowledgmentState{sentCounts: map[protocol.Turn]int{}},
-		missingBlocks:   missingBlockState{bodies: map[protocol.Turn][]protocol.Hash{}},
+		missingBlocks:   missingBlockState{hasBody: map[protocol.Turn]bool{}},
 		production:      newProductionState(network, now, stored),
 	}
 	c.fetcher = catchup.NewFetcher(catchup.Config{Network: network, Self: config.Self, Peers: config.Peers, Host: fetcherHost{c}})

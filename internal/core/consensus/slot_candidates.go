@@ -46,6 +46,7 @@ func (c *Core) updateSchedule(now time.Time) {
 	if cache, slot := &c.forkChoice, c.network.GetSlotAt(now); slot != cache.checkedSlot || c.chain.version != cache.checkedVersion {
 		if slot != cache.checkedSlot {
 			c.selector.UpdateDemotions(c.getForkChoiceState(now))
+			c.fetcher.SetAbsentSigners(c.GetAbsentSigners())
 		}
 		cache.checkedSlot, cache.checkedVersion = slot, c.chain.version
 		c.selector.UpdateOverdue(c.getForkChoiceState(now), c.chain.final)
@@ -161,3 +162,6 @@ func (c *Core) listCandidates(anchor protocol.Anchor, best *dag.Block, afterSlot
 
 // GetSchedule returns the rounds around the time of the last Advance.
 func (c *Core) GetSchedule() *protocol.Schedule { return c.selector.GetSchedule() }
+
+// GetAbsentSigners returns the result of forkchoice.Selector.GetAbsentSigners.
+func (c *Core) GetAbsentSigners() []protocol.MemberIndex { return c.selector.GetAbsentSigners() }

@@ -97,9 +97,21 @@ func TestMissingBlocksAreRequestedOnceAfterTheRepairDelay(t *testing.T) {
 	}
 	delete(expected, protocol.Turn{Slot: held.Slot, Producer: held.Producer})
 	c.runUntil(c.network.GetSlotTime(activeSlot+3).Add(repairDelay), func(output consensus.Output) {
-		for _, turn := range output.Repair.Turns {
+		for _, turn := range output.MissingTurns {
 			actual[turn] = append(actual[turn], c.now)
 		}
 	})
 	require.Equal(t, expected, actual)
+}
+
+func TestNoRepairIsRequestedWhileFinalityIsOverdue(t *testing.T) {
+	c, _ := newActiveSigner(t)
+	overdueCount := 0
+	c.runUntil(c.network.GetSlotTime(activeSlot+20), func(output consensus.Output) {
+		if c.GetSchedule().IsOverdue {
+			overdueCount++
+			require.Empty(t, output.MissingTurns)
+		}
+	})
+	require.Positive(t, overdueCount)
 }

@@ -19,6 +19,8 @@ const (
 	minCitedAgePercent = 150
 	// transferMargin is how much longer than Δ a large block takes.
 	transferMargin = 150 * time.Millisecond
+	// A block may be in transit for repairDelayPercent of the measured delay of blocks, not of Δ.
+	repairDelayPercent = 125
 )
 
 // NewCitationCheck returns a function that reports whether the own block of slot may have a block in its past.
@@ -57,6 +59,7 @@ func (s *Selector) newAcknowledgmentCheck(state State) func(*dag.Block) bool {
 // GetRepairTime returns when the missing blocks of round are requested: once they are late, and the next round has started.
 // Blocks that have grown take longer, and their needless repairs would add half as many bytes again.
 func (s *Selector) GetRepairTime(networkDelayBound time.Duration, round protocol.Round) time.Time {
-	slotDuration := s.Network.GetSlotDuration()
-	return s.GetStartTime(round.LastSlot).Add(s.strides.growthDelay + max(networkDelayBound+transferMargin, time.Duration(round.GetStride())*slotDuration+slotDuration/2))
+	slotDuration, measuredDelay := s.Network.GetSlotDuration(), s.strides.medianDelay*repairDelayPercent/100
+	expectedDelay := s.strides.growthDelay + max(networkDelayBound+transferMargin, time.Duration(round.GetStride())*slotDuration+slotDuration/2)
+	return s.GetStartTime(round.LastSlot).Add(max(measuredDelay, expectedDelay))
 }

@@ -55,7 +55,10 @@ func TestSignersSupportTheHighestBlockThatMostPreferencesExtend(t *testing.T) {
 	require.Same(t, f.genesis, f.FindSupported(f.state), "half of the preferences are unknown blocks")
 	f.addPreferences(half, half, right.Hash)
 	require.Same(t, common, f.FindSupported(f.state))
-	f.addPreferences(half-1, 1, right.Hash)
+	quorum := protocol.MemberIndex(f.state.Epoch.Quorum)
+	f.addPreferences(signerCount-quorum+1, quorum-1, right.Hash)
+	require.Same(t, common, f.FindSupported(f.state), "Byzantine signers could show others a majority for the left block")
+	f.addPreferences(signerCount-quorum, 1, right.Hash)
 	require.Same(t, right, f.FindSupported(f.state))
 	require.Same(t, right, f.FindParent(f.state, func(*dag.Block) bool { return true }), "the supported block precedes one of a higher rank")
 	f.state.Now = f.state.Now.Add(f.state.scaleDelayBound(inventoryLifetimePercent) + time.Millisecond)
@@ -64,6 +67,8 @@ func TestSignersSupportTheHighestBlockThatMostPreferencesExtend(t *testing.T) {
 	f.state.Now = f.state.Now.Add(f.state.scaleDelayBound(agreementTimeoutPercent))
 	f.addPreferences(0, signerCount, f.genesis.Hash)
 	require.Nil(t, f.FindSupported(f.state), "the preferences have agreed on no new block")
+	f.addPreferences(0, signerCount, right.Hash)
+	require.Same(t, right, f.FindParent(f.state, func(*dag.Block) bool { return true }), "a late agreement binds too")
 }
 
 func TestOnlyABlockThatAnHonestSignerListsIsMissing(t *testing.T) {
@@ -75,6 +80,15 @@ func TestOnlyABlockThatAnHonestSignerListsIsMissing(t *testing.T) {
 	require.Equal(t, []MissingBlock{{hash, f.state.Epoch.Signers[:byzantineCount+1]}}, f.ListMissingBlocks(f.state))
 	f.addPreferences(half, half, f.genesis.Hash)
 	require.Len(t, f.ListMissingBlocks(f.state), 1, "Byzantine signers that list nothing do not prevent the fetch")
+}
+
+func TestInventoryOmitsThePastOfAnOldBlock(t *testing.T) {
+	f := newCoordinatingFixture(t)
+	unmerged, first := f.addBlock(1, 1, 0, f.genesis), f.addBlock(1, 0, 0, f.genesis)
+	covering := f.addBlock(2, 0, 0, first)
+	recent := f.addBlock(9, 0, 0, covering)
+	latest := f.addBlock(10, 0, 0, recent)
+	require.Equal(t, []protocol.Hash{f.genesis.Hash, latest.Hash, recent.Hash, covering.Hash, unmerged.Hash}, f.BuildInventory(f.state).Blocks)
 }
 
 func TestFullInventoryWithAPreferenceKeepsItsEncoding(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 
 // Coordination bounds the delay that withheld blocks cause, but is slow. So a node demotes the producers whose blocks
 // repeatedly reach a quorum late, and then rarely needs to coordinate. It decides that alone, from what it receives anyway.
-// Finality never depends on it, because a demotion has no effect on votes while finality is overdue (journal/acknowledged-citations.md).
+// Finality never depends on it: a demotion lapses, and any block can get a vote while finality is overdue (journal/acknowledged-citations.md).
 const (
 	// A block is late at a signer that lacks it lateBlockPercent of Δ after its production.
 	lateBlockPercent = 250
@@ -34,6 +34,8 @@ type demotionState struct {
 	finalSlot  protocol.Slot
 	// overdueAt is when finality was last overdue.
 	overdueAt time.Time
+	// absentSigners is replaced, and never modified.
+	absentSigners []protocol.MemberIndex
 }
 
 type latenessRecord struct {
@@ -56,6 +58,11 @@ func (s *Selector) listVoters(epoch *protocol.Epoch) []protocol.MemberIndex {
 	})
 }
 
+// GetAbsentSigners returns the signers that are no voters, if finality has recently been overdue. Blocks should not depend on
+// them: a Byzantine signer that withholds its votes makes every honest one necessary, so it also withholds their blocks.
+// The caller must not modify the result.
+func (s *Selector) GetAbsentSigners() []protocol.MemberIndex { return s.demotion.absentSigners }
+
 // RecordLateBlock counts the block of turn as late. A count starts only if finality has recently been overdue.
 func (s *Selector) RecordLateBlock(now time.Time, turn protocol.Turn) {
 	record, isKnown := s.demotion.records[turn.Producer]
@@ -69,6 +76,10 @@ func (s *Selector) UpdateDemotions(state State) {
 	demotion := &s.demotion
 	if s.schedule.IsOverdue {
 		demotion.overdueAt = state.Now
+	}
+	if demotion.absentSigners = nil; state.Now.Sub(demotion.overdueAt).Abs() < demotionDuration {
+		voters := s.listVoters(state.Epoch)
+		demotion.absentSigners = slices.DeleteFunc(slices.Clone(state.Epoch.Signers), func(signer protocol.MemberIndex) bool { return slices.Contains(voters, signer) })
 	}
 	if len(demotion.records) == 0 && state.Now.Sub(demotion.overdueAt).Abs() >= demotionDuration {
 		return
@@ -93,7 +104,8 @@ func GetLapseTime(network *protocol.Network, epoch *protocol.Epoch, lateBlockCou
 	return time.Duration(lapseRotationCount*rotationSlotCount)*network.GetSlotDuration() + time.Duration(lateBlockCount)*lapseMargin
 }
 
-// recordBlocksThatVotersLack counts the blocks without whose late recipients the voters are no quorum. A block that waits for its past is not late.
+// recordBlocksThatVotersLack counts the blocks without whose late recipients the voters are no quorum. A block that waits for its past
+// is late only if its producer is demoted. That demotion would otherwise lapse while it extends a withheld branch.
 func (s *Selector) recordBlocksThatVotersLack(state State) {
 	voters, lateCounts := s.listVoters(state.Epoch), map[*dag.Block]int{}
 	for _, voter := range voters {
@@ -104,9 +116,16 @@ func (s *Selector) recordBlocksThatVotersLack(state State) {
 		roundTripTime, _ := s.Peers.GetRoundTripTime(voter)
 		dueTime := s.inventories[voter].time.Add(-roundTripTime/2 - state.scaleDelayBound(lateBlockPercent))
 		endSlot := s.schedule.GetRound(s.Network.GetSlotAt(dueTime) + 1).FirstSlot
+		_, isCoordinating := s.inventories[voter].GetPreference()
 		isOmitted := func(block *dag.Block) bool { return !reports[0].includesBlock(block) }
 		for _, block := range s.recentBlocks {
-			if block.Slot >= endSlot || !isOmitted(block) || block.SelectedParent == nil || isOmitted(block.SelectedParent) || slices.ContainsFunc(block.GetMergeset(), isOmitted) {
+			if block.Slot >= endSlot || !isOmitted(block) || block.SelectedParent == nil {
+				continue
+			}
+			if isCoordinating && s.schedule.IsDemoted(block.Producer) { // The voter may omit it for that reason.
+				continue
+			}
+			if !s.schedule.IsDemoted(block.Producer) && (isOmitted(block.SelectedParent) || slices.ContainsFunc(block.GetMergeset(), isOmitted)) {
 				continue
 			}
 			if lateCounts[block]++; len(voters)-lateCounts[block] < state.Epoch.Quorum {

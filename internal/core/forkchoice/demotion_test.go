@@ -98,3 +98,43 @@ func TestDemotionAffectsVotesOnlyUntilFinalityIsOverdue(t *testing.T) {
 	f.schedule.IsOverdue = true
 	f.expectReady("finality is overdue", first)
 }
+
+func TestSignersThatDoNotVoteAreAbsentOnlyAfterOverdueFinality(t *testing.T) {
+	const absentCount = 3
+	f := newDemotingFixture(t)
+	finalization := &protocol.Certificate{Statement: protocol.Statement{Checkpoint: protocol.Checkpoint{Slot: 100}}}
+	for _, signer := range f.state.Epoch.Signers[absentCount:] {
+		finalization.Signatures = append(finalization.Signatures, protocol.VoteSignature{Signer: signer})
+	}
+	f.RecordFinalization(finalization)
+	f.UpdateDemotions(f.state)
+	require.Equal(t, f.state.Epoch.Signers[:absentCount], f.GetAbsentSigners())
+	f.state.Now = f.state.Now.Add(demotionDuration)
+	f.UpdateDemotions(f.state)
+	require.Empty(t, f.GetAbsentSigners())
+}
+
+func TestDemotedProducerStaysLateWhileItExtendsAWithheldBranch(t *testing.T) {
+	for _, isDemoted := range []bool{false, true} {
+		f := newDemotingFixture(t)
+		block := f.addBlock(2, 0, 0, f.addBlock(1, 0, 0, f.genesis))
+		if isDemoted {
+			f.schedule.SetDemotedProducers([]protocol.MemberIndex{block.Producer})
+		}
+		f.state.Now = f.state.Now.Add(3 * delayBound)
+		f.addInventories(isAnySigner)
+		f.UpdateDemotions(f.state)
+		require.Equal(t, isDemoted, f.demotion.records[block.Producer].lastSlot == block.Slot)
+	}
+}
+
+func TestCoordinatingSignerListsNoDemotedBlockAndThatIsNotLate(t *testing.T) {
+	f := newCoordinatingFixture(t)
+	demoted, other := f.addBlock(1, 0, 0, f.genesis), f.addBlock(1, 1, 0, f.genesis)
+	f.schedule.SetDemotedProducers([]protocol.MemberIndex{demoted.Producer})
+	require.Equal(t, []protocol.Hash{f.genesis.Hash, other.Hash}, f.BuildInventory(f.state).Blocks)
+	f.state.Now = f.state.Now.Add(3 * delayBound)
+	f.addPreferences(0, signerCount, other.Hash)
+	f.UpdateDemotions(f.state)
+	require.Empty(t, f.demotion.records)
+}

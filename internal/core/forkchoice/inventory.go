@@ -15,6 +15,10 @@ const TypeInventory = protocol.FirstFinalityMessageType + 14
 // maxInventoryBlockCount bounds an inventory, which lists the newest blocks.
 const maxInventoryBlockCount = 128
 
+// An inventory omits the past of a block that is coveringAgePercent of Δ old, since its recipients probably hold that block.
+// It would otherwise grow during a stall, when every signer sends it to all others.
+const coveringAgePercent = 500
+
 // An inventory is current for inventoryLifetimePercent of Δ, which covers several intervals between those of a coordinating signer.
 const inventoryLifetimePercent = 400
 
@@ -56,13 +60,20 @@ func DecodeInventory(payload []byte) (protocol.Message, error) {
 	})
 }
 
-// BuildInventory returns this node's inventory.
+// BuildInventory returns this node's inventory. While finality is overdue, it omits the blocks of demoted producers,
+// which the other signers would pull.
 func (s *Selector) BuildInventory(state State) *Inventory {
 	anchorBlock := state.Descendants[0]
 	inventory := &Inventory{Blocks: []protocol.Hash{anchorBlock.Hash}}
-	for _, block := range slices.Backward(s.recentBlocks) {
-		if !includesBlock(anchorBlock, block) {
-			inventory.Blocks = append(inventory.Blocks, block.Hash)
+	coveringSlot := s.Network.GetSlotAt(state.Now.Add(-state.scaleDelayBound(coveringAgePercent)))
+	covering := report{anchorBlock}
+	for _, block := range slices.Backward(s.recentBlocks) { // Each block precedes its past.
+		if covering.includesBlock(block) || (s.schedule.IsOverdue && s.schedule.IsDemoted(block.Producer)) {
+			continue
+		}
+		inventory.Blocks = append(inventory.Blocks, block.Hash)
+		if block.Slot < coveringSlot {
+			covering = append(covering, block)
 		}
 	}
 	return inventory

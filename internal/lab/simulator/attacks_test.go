@@ -136,8 +136,8 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 			t.Parallel()
 			for _, version := range liveVersions {
 				expected, actual := expectedTraces[name], traceAttack(t, name, version, 1)
-				// A revelation needs a split of the honest votes, which some schedules lack.
-				for seed := uint64(2); seed <= 3 && expected.hasRevelation && !actual.hasRevelation; seed++ {
+				// A revelation needs a split of the honest votes, and an evasion overdue finality, which some schedules lack.
+				for seed := uint64(2); seed <= 3 && ((expected.hasRevelation && !actual.hasRevelation) || (expected.hasMixedDelivery && !actual.hasMixedDelivery)); seed++ {
 					actual = traceAttack(t, name, version, seed)
 				}
 				if actual != expected {

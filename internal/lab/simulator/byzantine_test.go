@@ -170,6 +170,9 @@ func checkEveryAttack(t *testing.T, version uint32) {
 			if behavior == "late-branch" {
 				seedCount = 4 // In about one run of ten, the Byzantine members fail no view for long enough to reorder more.
 			}
+			if behavior == "periodic-late-branch" {
+				seedCount = 4 // A run has one stall, and the schedule decides whether its branch is the heaviest at the release.
+			}
 			if behavior == "split-nomination" {
 				seedCount = 4 // In about one run of ten, the control fails a view of each Byzantine nominator too.
 			}

@@ -57,6 +57,8 @@ func TestAttacksUnderPacketLossKeepThePromisedLatencyAtEverySize(t *testing.T) {
 		{"false-region", 20, 30 * time.Second, 3},
 		{"false-region-voting", 20, 30 * time.Second, 3},
 		{"false-region-voting", 25, 20 * time.Second, 3},
+		{"false-region-voting-large", 20, 20 * time.Second, 1},
+		{"boundary-echoed", 25, 20 * time.Second, 1},
 		{"timely-unmerged", 25, 20 * time.Second, 3},
 		{"withhold-shards", 25, 20 * time.Second, 3},
 	} {
@@ -73,6 +75,22 @@ func TestByzantineRegionAmongFewProducersKeepsThePromisedLatency(t *testing.T) {
 		scenario := Scenario{Name: "byzantine", Behaviors: []string{behavior}, MemberCount: 20, TransfersPerSecond: 8000, Duration: 30 * time.Second}
 		runOnEachTransport(t, scenario, func(t *testing.T, scenario Scenario) {
 			runSeedsOnHarsh(t, liveVersions, scenario, 3, func(t *testing.T, config Config) { runWithinPromisedLatency(t, config) })
+		})
+	}
+}
+
+// In these schedules, Byzantine producers lead many of the rounds that may change the chain. Each once took over 16 s.
+func TestEchoedPreferencesKeepNoTwoChainsAlive(t *testing.T) {
+	testtier.RequireFull(t)
+	for _, seed := range []uint64{1, 6} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			config, err := Scenario{
+				Name: "byzantine", Network: "harsh", Behaviors: []string{"echoed-regional"}, MemberCount: 50, ProducerCount: 50, SignerCount: 50,
+				TransfersPerSecond: 8000, LossPercent: 1, LinkMbit: 1000, ExecutionTimePerByte: MeasuredExecutionTimePerByte, Duration: 25 * time.Second,
+			}.NewConfig(seed)
+			require.NoError(t, err)
+			runWithinPromisedLatency(t, config)
 		})
 	}
 }

@@ -61,6 +61,7 @@ type Broadcaster struct {
 
 	growthPercent atomic.Int64
 	queueDelay    atomic.Int64
+	absentSigners atomic.Value // A []protocol.MemberIndex.
 }
 
 // New returns a running broadcaster.

@@ -91,6 +91,18 @@ func TestSilentRelays(t *testing.T) {
 	}
 }
 
+func TestAbsentSignersAreTheLastRelays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const silentCount = 22 // Of about 30.
+		network := newTestNetwork(t, 150, 0)
+		sample := network.buildBlock(0, 60_000)
+		network.nodes[sample.Producer].SetAbsentSigners(network.getRegionOrder(sample)[:silentCount])
+		block := network.publishWithSilentRelays(0, silentCount)
+		network.advanceTime(remoteRoundTrip)
+		network.expectDelivery(block)
+	})
+}
+
 func TestRepeatedRepairsRaiseTheRedundancy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newTestNetwork(t, 150, 0)

@@ -67,7 +67,7 @@ func (b *Broadcaster) PublishBlock(block *protocol.Block) error {
 			}
 			signShards(b.config.Network.GenesisHash, signer, block.Header, codings[dataShardCount])
 		}
-		for index, relay := range b.published.assignShards(b.config.GetTime(), region, codings[dataShardCount], candidates) {
+		for index, relay := range b.published.assignShards(b.config.GetTime(), region, codings[dataShardCount], b.listRelays(candidates)) {
 			envelopes = addRecipient(envelopes, relay, codings[dataShardCount][index])
 		}
 	}
@@ -88,8 +88,8 @@ func addRecipient(envelopes []protocol.Envelope, recipient protocol.MemberIndex,
 	return envelopes
 }
 
-// assignShards returns the relay of each shard that the region gets at first.
-func (p *publishedBlocks) assignShards(now time.Time, region string, shards []*ShardMessage, candidates []protocol.MemberIndex) []protocol.MemberIndex {
+// assignShards returns the prefix of relays that gets the region's first shards, one each.
+func (p *publishedBlocks) assignShards(now time.Time, region string, shards []*ShardMessage, relays []protocol.MemberIndex) []protocol.MemberIndex {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	dataShardCount := shards[0].DataShardCount
@@ -98,7 +98,6 @@ func (p *publishedBlocks) assignShards(now time.Time, region string, shards []*S
 		sentCount = 19 * dataShardCount / 10 // The most that keeps the received bytes below twice the payload.
 	}
 	p.repairScores[region] = max(0, p.repairScores[region]-1)
-	relays := slices.Repeat(candidates, maxForwardCount)
 	relays = relays[:min(sentCount, len(relays))]
 	p.assignments = append(p.assignments, &assignment{region: region, shards: shards, relays: relays, createdAt: now})
 	return relays

@@ -116,3 +116,22 @@ func sortByUrgency(epoch *protocol.Epoch, members []protocol.MemberIndex) []prot
 	slices.SortStableFunc(members, func(left, right protocol.MemberIndex) int { return getRank(left) - getRank(right) })
 	return members
 }
+
+// SetAbsentSigners sets the signers that do not vote. The caller must not modify them afterwards.
+func (b *Broadcaster) SetAbsentSigners(signers []protocol.MemberIndex) {
+	b.absentSigners.Store(signers)
+}
+
+// listRelays returns each of candidates maxForwardCount times, in the order in which they get shards. Absent signers come last.
+func (b *Broadcaster) listRelays(candidates []protocol.MemberIndex) []protocol.MemberIndex {
+	absentSigners, _ := b.absentSigners.Load().([]protocol.MemberIndex)
+	var present, absent []protocol.MemberIndex
+	for _, candidate := range slices.Repeat(candidates, maxForwardCount) {
+		if slices.Contains(absentSigners, candidate) {
+			absent = append(absent, candidate)
+		} else {
+			present = append(present, candidate)
+		}
+	}
+	return append(present, absent...)
+}

@@ -18,8 +18,6 @@ const (
 	maxTurnCount = 256
 	// maxVariantCount bounds the blocks of one turn that a signer serves. It admits one equivocation.
 	maxVariantCount = 2
-	// maxHeldCount bounds Request.Held. An omitted hash only costs needless shards.
-	maxHeldCount = 256
 )
 
 // DecodeMessage decodes a message of this package. The result aliases payload.
@@ -30,10 +28,7 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 func readMessage(messageType protocol.MessageType, reader *codec.Reader) protocol.Message {
 	switch messageType {
 	case TypeRequest:
-		return &Request{
-			Turns: codec.ReadList(reader, "turn count", maxTurnCount, readTurn),
-			Held:  codec.ReadList(reader, "held block count", maxHeldCount, protocol.ReadHash),
-		}
+		return &Request{Turns: codec.ReadList(reader, "turn count", maxTurnCount, readTurn)}
 	case TypeShard:
 		return &Shard{
 			Header: protocol.ReadHeader(reader),
@@ -58,8 +53,6 @@ func appendTurn(turn protocol.Turn, buffer []byte) []byte {
 type Request struct {
 	protocol.Unsigned
 	Turns []protocol.Turn
-	// Held are the blocks of Turns that the sender has. It requests only their variants.
-	Held []protocol.Hash
 }
 
 // GetType implements protocol.Message.
@@ -67,7 +60,7 @@ func (*Request) GetType() protocol.MessageType { return TypeRequest }
 
 // AppendTo implements protocol.Message.
 func (r *Request) AppendTo(buffer []byte) []byte {
-	return codec.AppendList(codec.AppendList(buffer, r.Turns, appendTurn), r.Held, protocol.Hash.AppendTo)
+	return codec.AppendList(buffer, r.Turns, appendTurn)
 }
 
 // Shard is a part of the body of a block that its sender has accepted. Its index is the sender's among the signers of the

@@ -102,8 +102,8 @@ func forgeShard(t testing.TB, network *protocol.Network, header *protocol.Header
 	return &Shard{Header: header, Root: tree.Root, Proof: proof, Data: data}
 }
 
-func newRequest(block *protocol.Block, held ...protocol.Hash) *Request {
-	return &Request{Turns: []protocol.Turn{block.GetTurn()}, Held: held}
+func newRequest(block *protocol.Block) *Request {
+	return &Request{Turns: []protocol.Turn{block.GetTurn()}}
 }
 
 func TestAnyShardsOfMoreThanAThirdOfTheSignersReconstructABlock(t *testing.T) {
@@ -111,7 +111,7 @@ func TestAnyShardsOfMoreThanAThirdOfTheSignersReconstructABlock(t *testing.T) {
 		network, expectedCount := newTestNetwork(signerCount), (signerCount+2)/3
 		for _, operationCount := range []int{0, 1, 30} {
 			block, requester := buildBlock(t, network, testSlot, operationCount), newTestNode(network, 0)
-			requester.RequestBlocks([]protocol.Turn{block.GetTurn()}, nil)
+			requester.RequestBlocks([]protocol.Turn{block.GetTurn()})
 			request := requester.sent[0]
 			require.Len(t, request.Recipients, signerCount-1)
 			shardCount := 0
@@ -136,7 +136,6 @@ func TestPendingRequestsAreAnsweredOnceWithOneEncoding(t *testing.T) {
 	block, variant, signer := buildBlock(t, network, testSlot, 3), buildBlock(t, network, testSlot, 4), newTestNode(network, 0)
 	for range 2 {
 		signer.receiveMessage(t, 1, newRequest(block))
-		signer.receiveMessage(t, 2, newRequest(block, block.Hash))
 		signer.receiveMessage(t, 10, newRequest(block)) // It has no role.
 	}
 	require.Empty(t, signer.sent)
@@ -147,9 +146,22 @@ func TestPendingRequestsAreAnsweredOnceWithOneEncoding(t *testing.T) {
 	signer.AddBlock(buildBlock(t, network, testSlot, 5))
 	require.Equal(t, []protocol.Envelope{
 		protocol.NewEnvelope(1, encodeShard(t, network, block, 0)), protocol.NewEnvelope(3, encodeShard(t, network, block, 0)),
-		{Recipients: []protocol.MemberIndex{1, 2, 3}, Message: encodeShard(t, network, variant, 0)},
+		{Recipients: []protocol.MemberIndex{1, 3}, Message: encodeShard(t, network, variant, 0)},
 	}, signer.sent)
 	require.Equal(t, 2, signer.codingCount)
+}
+
+func TestSuspendedServerSendsNoShard(t *testing.T) {
+	network := newTestNetwork(10)
+	block, signer := buildBlock(t, network, testSlot, 3), newTestNode(network, 0)
+	signer.receiveMessage(t, 1, newRequest(block))
+	signer.SetSuspended(true)
+	signer.AddBlock(block)
+	signer.receiveMessage(t, 2, newRequest(block))
+	require.Empty(t, signer.sent)
+	signer.SetSuspended(false)
+	signer.receiveMessage(t, 3, newRequest(block))
+	require.Len(t, signer.sent, 1)
 }
 
 func TestServerRetainsNoBlockBody(t *testing.T) {
@@ -165,7 +177,7 @@ func TestServerRetainsNoBlockBody(t *testing.T) {
 func TestFalseShardsOfAThirdCauseNoDecoding(t *testing.T) {
 	network := newTestNetwork(10)
 	block, requester := buildBlock(t, network, testSlot, 3), newTestNode(network, 0)
-	requester.RequestBlocks([]protocol.Turn{block.GetTurn()}, nil)
+	requester.RequestBlocks([]protocol.Turn{block.GetTurn()})
 	for fillByte := range byte(4) {
 		for _, signer := range []protocol.MemberIndex{1, 2, 3, 1, 2, 3} {
 			requester.receiveMessage(t, signer, forgeShard(t, network, block.Header, signer, fillByte))
@@ -193,7 +205,7 @@ func TestInvalidShardsProveTheirSenderFaulty(t *testing.T) {
 		"signature": func(shard *Shard) { shard.Header = new(*shard.Header); shard.Signature[0]++ },
 	} {
 		requester, shard := newTestNode(network, 0), encodeShard(t, network, block, 1)
-		requester.RequestBlocks([]protocol.Turn{block.GetTurn()}, nil)
+		requester.RequestBlocks([]protocol.Turn{block.GetTurn()})
 		require.ErrorContains(t, requester.HandleMessage(10, shard), "no signer")
 		corruptShard(shard)
 		require.Error(t, requester.HandleMessage(1, shard), name)
@@ -203,13 +215,13 @@ func TestInvalidShardsProveTheirSenderFaulty(t *testing.T) {
 func TestRequesterRepeatsNoRequestAndIgnoresNeedlessShards(t *testing.T) {
 	network := newTestNetwork(4)
 	requester := newTestNode(network, 0)
-	held, accepted, unrequested := buildBlock(t, network, testSlot, 1), buildBlock(t, network, testSlot, 2), buildBlock(t, network, testSlot-1, 1)
+	accepted, unrequested := buildBlock(t, network, testSlot, 2), buildBlock(t, network, testSlot-1, 1)
 	for range 2 {
-		requester.RequestBlocks([]protocol.Turn{held.GetTurn()}, []protocol.Hash{held.Hash})
+		requester.RequestBlocks([]protocol.Turn{accepted.GetTurn()})
 	}
 	require.Len(t, requester.sent, 1)
 	requester.AddBlock(accepted)
-	for _, block := range []*protocol.Block{held, accepted, unrequested, buildBlock(t, network, testSlot, 3), buildBlock(t, network, testSlot, 4), buildBlock(t, network, testSlot, 5)} {
+	for _, block := range []*protocol.Block{accepted, unrequested, buildBlock(t, network, testSlot, 3), buildBlock(t, network, testSlot, 4), buildBlock(t, network, testSlot, 5)} {
 		for signer := protocol.MemberIndex(1); signer <= 2; signer++ {
 			requester.receiveMessage(t, signer, encodeShard(t, network, block, signer))
 		}
@@ -227,7 +239,7 @@ func TestStateIsBoundedAndExpires(t *testing.T) {
 		}
 	}
 	require.Len(t, node.server.turns, 2*int((maxTurnAge+maxTurnLead)/network.GetSlotDuration()+1))
-	node.RequestBlocks([]protocol.Turn{block.GetTurn()}, nil)
+	node.RequestBlocks([]protocol.Turn{block.GetTurn()})
 	node.requester.storedBytes[2] = maxStoredBytes / 10
 	node.receiveMessage(t, 1, encodeShard(t, network, block, 1))
 	node.receiveMessage(t, 2, encodeShard(t, network, block, 2))
@@ -282,7 +294,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	network := newTestNetwork(4)
 	block := buildBlock(f, network, testSlot, 1)
 	honestShard := encodeShard(f, network, block, 2)
-	for _, message := range []protocol.Message{newRequest(block, protocol.Hash{1}), encodeShard(f, network, block, 1), forgeShard(f, network, block.Header, 1, 0)} {
+	for _, message := range []protocol.Message{newRequest(block), encodeShard(f, network, block, 1), forgeShard(f, network, block.Header, 1, 0)} {
 		f.Add(uint8(message.GetType()), message.AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, messageType uint8, payload []byte) {
@@ -292,7 +304,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 		require.Equal(t, payload, message.AppendTo(nil))
 		node := newTestNode(network, 0)
-		node.RequestBlocks([]protocol.Turn{block.GetTurn()}, nil)
+		node.RequestBlocks([]protocol.Turn{block.GetTurn()})
 		_ = node.HandleMessage(1, message)
 		node.receiveMessage(t, 2, honestShard)
 		require.Zero(t, node.dropCounts[dropCoding])

@@ -84,10 +84,13 @@ func New(config Config) *Repairer {
 	}
 }
 
-// RequestBlocks asks the signers for the blocks of turns other than held. It requests no turn twice.
-func (r *Repairer) RequestBlocks(turns []protocol.Turn, held []protocol.Hash) {
-	r.requester.requestBlocks(turns, held)
+// RequestBlocks asks the signers for the blocks of turns. It requests no turn twice.
+func (r *Repairer) RequestBlocks(turns []protocol.Turn) {
+	r.requester.requestBlocks(turns)
 }
+
+// SetSuspended sets whether this node sends no shard. It should not while finality is overdue, when only Byzantine peers request many.
+func (r *Repairer) SetSuspended(isSuspended bool) { r.server.isSuspended.Store(isSuspended) }
 
 // AddBlock reports a block that has entered the DAG. It does no coding on the caller's goroutine.
 func (r *Repairer) AddBlock(block *protocol.Block) {

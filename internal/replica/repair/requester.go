@@ -40,26 +40,25 @@ type assembly struct {
 	shards    [][]byte // In the order of senders.
 }
 
-func (r *requester) requestBlocks(turns []protocol.Turn, held []protocol.Hash) {
-	held = slices.Clone(held[:min(len(held), maxHeldCount)])
+func (r *requester) requestBlocks(turns []protocol.Turn) {
 	signers := slices.DeleteFunc(slices.Clone(r.Network.GetCurrentEpoch().Signers), func(signer protocol.MemberIndex) bool {
 		_, isLive := r.Peers.GetRoundTripTime(signer)
 		return signer == r.Self || !isLive
 	})
-	for chunk := range slices.Chunk(r.registerTurns(turns, held), maxTurnCount) {
+	for chunk := range slices.Chunk(r.registerTurns(turns), maxTurnCount) {
 		r.requestedTurns.Add(float64(len(chunk)))
-		r.Send(protocol.Envelope{Recipients: signers, Message: &Request{Turns: chunk, Held: held}})
+		r.Send(protocol.Envelope{Recipients: signers, Message: &Request{Turns: chunk}})
 	}
 }
 
 // registerTurns returns those of turns that have not been requested yet. The shards of the others may only be queued.
-func (r *requester) registerTurns(turns []protocol.Turn, held []protocol.Hash) (newTurns []protocol.Turn) {
+func (r *requester) registerTurns(turns []protocol.Turn) (newTurns []protocol.Turn) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pruneTurnsLocked()
 	for _, turn := range turns {
 		if r.turns[turn] == nil && r.isRepairable(r.GetTime(), turn.Slot) {
-			r.turns[turn] = &requestedTurn{held: slices.Clip(held), shardCounts: map[protocol.MemberIndex]int{}}
+			r.turns[turn] = &requestedTurn{shardCounts: map[protocol.MemberIndex]int{}}
 			newTurns = append(newTurns, turn)
 		}
 	}

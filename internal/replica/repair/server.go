@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,7 +15,8 @@ import (
 // server sends a signer's shard of each recent block to the signers and producers that request it, once to each.
 type server struct {
 	*Config
-	sentShards prometheus.Counter
+	sentShards  prometheus.Counter
+	isSuspended atomic.Bool
 
 	mutex      sync.Mutex
 	turns      map[protocol.Turn]*servedTurn
@@ -23,8 +25,8 @@ type server struct {
 }
 
 type servedTurn struct {
-	blocks   []servedBlock
-	requests []receivedRequest // The first of each peer.
+	blocks     []servedBlock
+	requesters []protocol.MemberIndex
 }
 
 type servedBlock struct {
@@ -32,11 +34,6 @@ type servedBlock struct {
 	shardSize int
 	// getShard reads and encodes the block at its first call.
 	getShard func() (*Shard, error)
-}
-
-type receivedRequest struct {
-	from protocol.MemberIndex
-	held []protocol.Hash
 }
 
 // findTurnLocked returns the state of turn, or nil unless turn is recent and in the schedule of epoch.
@@ -72,7 +69,7 @@ func (s *server) addBlock(header *protocol.Header) {
 		return shard, err
 	})}
 	state.blocks = append(state.blocks, served)
-	s.serveBlockLocked(now, served, state.requests...)
+	s.serveBlockLocked(now, served, state.requesters...)
 }
 
 func (s *server) handleRequest(from protocol.MemberIndex, request *Request) {
@@ -83,32 +80,30 @@ func (s *server) handleRequest(from protocol.MemberIndex, request *Request) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, received := s.GetTime(), receivedRequest{from, request.Held}
+	now := s.GetTime()
 	for _, turn := range request.Turns {
 		state := s.findTurnLocked(now, epoch, turn)
 		if state == nil {
 			s.CountDrop(dropUnscheduled)
-		} else if !slices.ContainsFunc(state.requests, func(other receivedRequest) bool { return other.from == from }) {
-			state.requests = append(state.requests, received)
+		} else if !slices.Contains(state.requesters, from) {
+			state.requesters = append(state.requesters, from)
 			for _, block := range state.blocks {
-				s.serveBlockLocked(now, block, received)
+				s.serveBlockLocked(now, block, from)
 			}
 		}
 	}
 }
 
-func (s *server) serveBlockLocked(now time.Time, block servedBlock, requests ...receivedRequest) {
-	if len(requests) == 0 {
+func (s *server) serveBlockLocked(now time.Time, block servedBlock, requesters ...protocol.MemberIndex) {
+	if len(requesters) == 0 || s.isSuspended.Load() {
 		return
 	}
 	epoch, uploadTime := s.Network.GetCurrentEpoch(), protocol.GetUplink(s.Peers).GetUploadTime(block.shardSize)
 	var recipients []protocol.MemberIndex
-	for _, request := range requests {
-		switch {
-		case slices.Contains(request.held, block.header.Hash):
-		case s.budget.trySpend(now, request.from, max(len(epoch.Signers), len(epoch.Producers)), uploadTime):
-			recipients = append(recipients, request.from)
-		default:
+	for _, peer := range requesters {
+		if s.budget.trySpend(now, peer, max(len(epoch.Signers), len(epoch.Producers)), uploadTime) {
+			recipients = append(recipients, peer)
+		} else {
 			s.CountDrop(dropUplinkLimit)
 		}
 	}
