@@ -79,3 +79,20 @@ With a third of the signers silent, every certificate waits for those. No run ha
 | | `mixed`: worst 10 s | 14.0, on other machines | 12.0 without repair; 14.7 |
 
 With 50 signers, nothing was refused. With 100, the collapse remains. Two nodes then share a tunnel of about 500 Mbit/s, whose rate they measured at up to five times that, so no limit for full links applied.
+
+## New seeds
+
+The final build ran eight of the slowest attacks with the new seeds 30001 to 30005, at 5% loss, for 25 s. The required 30 seeds of every attack, and 100 signers, were not run.
+
+| Attack | 20 signers | 50 signers |
+|---|---|---|
+| `echoed-regional` | 6.2 (8.6) | 6.3 (6.9) |
+| `echoed-threshold` | 4.5 (5.2) | 5.8 (6.5) |
+| `boundary-echoed` | 6.2 (8.0) | 7.3 (8.3) |
+| `split-acknowledgments` | 5.5 (6.6) | 7.6 (9.4) |
+| `regional-relays` | 5.4 (6.4) | 7.6 (9.9) |
+| `sync-submitters` | 5.7 (6.6) | 7.1 (7.7) |
+| `mixed` | 5.2 (6.3) | 5.8 (7.0) |
+| `equivocation-flood` | 8.3 (**13.4**, seed 30003, with 51 refusals) | 8.5 (8.8) |
+
+That miss was not traced. Before this entry's changes, those five seeds gave 7.4 (10.9).
