@@ -5,6 +5,7 @@ package apitest
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -238,18 +239,20 @@ func (l *Ledger) PruneHistory(node *Node) {
 }
 
 // StartFinalizing executes and commits every batch that arrives, until the test ends.
-func (l *Ledger) StartFinalizing() { l.startFinalizing(func() bool { return false }) }
+func (l *Ledger) StartFinalizing() { l.startFinalizing(math.MaxInt64) }
 
-// StartFinalizingEverySlot is StartFinalizing with empty blocks, which keep the ledger time up with the clock.
-func (l *Ledger) StartFinalizingEverySlot() {
-	l.startFinalizing(func() bool {
+// StartFinalizingWithHeartbeat is StartFinalizing with an empty block every few idle seconds, so the checkpoint stays current for a slow client.
+func (l *Ledger) StartFinalizingWithHeartbeat() { l.startFinalizing(protocol.MaxFinalityLag / 3) }
+
+// StartFinalizingEverySlot is StartFinalizing with an empty block in every slot, which keeps the ledger time up with the clock.
+func (l *Ledger) StartFinalizingEverySlot() { l.startFinalizing(0) }
+
+func (l *Ledger) startFinalizing(maxIdleTime time.Duration) {
+	needsEmptyBlock := func() bool {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		return l.lastSlot < l.network.GetSlotAt(time.Now())
-	})
-}
-
-func (l *Ledger) startFinalizing(needsEmptyBlock func() bool) {
+		return maxIdleTime != math.MaxInt64 && l.lastSlot < l.network.GetSlotAt(time.Now().Add(-maxIdleTime))
+	}
 	l.group.Go(func() {
 		for ; l.ctx.Err() == nil; time.Sleep(pollInterval) {
 			if batches := l.takeBatches(); len(batches) > 0 || needsEmptyBlock() {

@@ -53,7 +53,7 @@ func TestIndependentRowsPassADefaultProxyWithoutWaiting(t *testing.T) {
 	startLimitingProxy(t, ledger.Nodes[0])
 	send := newFileCommand(t, "id,"+payrollHeader+formatLargeRows(600, "usd"))
 	expectOutput(t, send+" --no-wait", "000000000599 pending")
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	expectOutput(t, send, "000000000599 final")
 	expectOutput(t, "account usd", "Balance: 999400.00 USD")
 }
@@ -88,7 +88,7 @@ func TestRequestWaitsForAnEarlierOneThatItsNodeLacks(t *testing.T) {
 	})
 	send := newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-002,usd,999401,USD,\n"+formatLargeRows(600, "usd"))
 	expectError(t, send+" --no-wait --timeout 500ms", "is not known yet")
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	output, err := runCommand(t, send)
 	if !strings.Contains(output, "000000000599  rejected") || !strings.Contains(fmt.Sprint(err), "1 of 601 payments were not paid") {
 		t.Errorf("expected only the last row to be rejected, actual error %v", err)
@@ -104,7 +104,7 @@ func TestRowsWaitForTheirManifestAlsoIfThatExpires(t *testing.T) {
 		t.Errorf("expected no transfer before finality, actual %d", actual)
 	}
 	ledger.AdvanceTime(10 * time.Minute)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	expectOutput(t, send, "final")
 	expectError(t, newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,\n", 128)), "belongs to a file with more")
 	expectOutput(t, "account usd", "Balance: 999870.00 USD")

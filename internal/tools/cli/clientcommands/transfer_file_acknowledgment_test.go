@@ -23,7 +23,7 @@ func TestRetryIsAcknowledgedOnlyByAFinalEntry(t *testing.T) {
 	for range 2 {
 		require.Equal(t, "unknown", formatStatuses(runFile(t, formatCommand("1")+" --timeout 500ms")))
 	}
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	expectOutput(t, formatCommand("1"), "final")
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 func TestStatedIDIsRetriedUnderItsRetryID(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, "uetr,"+payrollHeader+transferID+",usd,member-001,usd,1000001,USD,\n")
 	first, second := runFile(t, send)[0], runFile(t, send+" --retry-rejected")[0]
 	require.Equal(t, []string{transferID, first.RetryID}, []string{first.ID, second.ID})
@@ -20,7 +20,7 @@ func TestStatedIDIsRetriedUnderItsRetryID(t *testing.T) {
 
 func TestFileOfRelease010IsRefusedAfterTheDuplicateWindow(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	// Release 0.1.0 derives this ID for the first row without a reference.
 	expectOutput(t, "transfer --from usd --to member-001/usd --amount 10 --currency USD --memo Ada --id 62b53d06-e11e-4cfd-a0ca-4b503268249f", "final")
 	advanceDays(ledger, 3)

@@ -30,7 +30,7 @@ func TestVariantOfAPaidFileSendsNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ledger := startLedger(t, 1)
-			ledger.StartFinalizing()
+			ledger.StartFinalizingWithHeartbeat()
 			formatCommand := func(file run) string {
 				return "transfer --file " + writeFile(t, "payments", []byte(file.content)) + file.flags
 			}
@@ -57,7 +57,7 @@ func advanceDays(ledger *apitest.Ledger, dayCount time.Duration) {
 
 func TestWeeklyPayrollUnderANewReferenceNeedsNoFlag(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	send := "transfer --file " + writeFile(t, "payroll.csv", []byte(payrollHeader+payrollRows)) + " --reference "
 	for _, reference := range []string{"run-101", "run-1001", "run-1002"} {
 		require.Equal(t, "final final final", formatStatuses(runFile(t, send+reference)))
@@ -69,7 +69,7 @@ func TestWeeklyPayrollUnderANewReferenceNeedsNoFlag(t *testing.T) {
 
 func TestUnfinishedFileDoesNotPayWhatALaterFilePaidForIt(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	send := newAmountsCommand(t, "1")
 	runWithoutTransfers(t, ledger, send)
 	expectOutput(t, strings.Replace(send, "January", "remainder", 1), "final")
@@ -78,14 +78,14 @@ func TestUnfinishedFileDoesNotPayWhatALaterFilePaidForIt(t *testing.T) {
 }
 
 func TestEqualRowsWithAndWithoutAnIDAreRefused(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n,usd,member-001,usd,1,USD,\n")
 	expectError(t, send, "row 3: it equals row 2, and only one of them has an ID")
 	require.Equal(t, "final final", formatStatuses(runFile(t, send+" --allow-equal-payments")))
 }
 
 func TestMistypedReferenceDoesNotPayARetriedFileAgain(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send, _ := rejectForLackOfFunds(t)
 	expectOutput(t, send+" --retry-rejected", " final ")
 	expectError(t, strings.Replace(send, "--reference January", "--reference January.", 1), "it equals payment")
@@ -94,7 +94,7 @@ func TestMistypedReferenceDoesNotPayARetriedFileAgain(t *testing.T) {
 
 func TestMistypedReferenceDoesNotPayAMessageAgain(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	message := regexp.MustCompile(`<UETR>.*?</UETR>`).ReplaceAllString(apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1)), "")
 	submitMessage := func(options client.MessageOptions) error {
 		_, err := ledger.Nodes[0].Client.SubmitMessage(t.Context(), []byte(message), options, client.Options{Wait: true})
@@ -109,7 +109,7 @@ func TestMistypedReferenceDoesNotPayAMessageAgain(t *testing.T) {
 
 func TestRejectedReturnIsRetriedOnlyOnRequest(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	selectNode(t, ledger.Nodes[0])
 	expectOutput(t, newFileCommand(t, apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))), "final")
 	ledger.AdvanceTime(0) // It returns once the commit in progress has reached every node.
@@ -138,7 +138,7 @@ func TestDryRunNeedsOnlyTheScopeRead(t *testing.T) {
 
 func TestReturnFindsARetriedOriginalByItsUETR(t *testing.T) {
 	ledger := connectLedger(t, apitest.NewMessageLedger(t, 2))
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
 	expectError(t, newFileCommand(t, strings.Replace(message, "10.00", "2000000", 1)), "were not paid")
 	expectOutput(t, newFileCommand(t, message)+" --retry-rejected", "final")

@@ -80,7 +80,7 @@ func TestRowDoesNotMoveWhileItMayBeInTransit(t *testing.T) {
 	for name, runs := range movedRowCases {
 		t.Run(name, func(t *testing.T) {
 			ledger := startLedger(t, 1)
-			ledger.StartFinalizing()
+			ledger.StartFinalizingWithHeartbeat()
 			runFile(t, newAmountsCommand(t, runs[0]))
 			runWithoutTransfers(t, ledger, newAmountsCommand(t, runs[1]))
 			expectError(t, newAmountsCommand(t, runs[2]), "may still be in transit")
@@ -94,7 +94,7 @@ func TestRunAtALaggingNodeLosesItsManifestAndMovesNoRow(t *testing.T) {
 	for name, runs := range movedRowCases {
 		t.Run(name, func(t *testing.T) {
 			ledger := startLedger(t, 1)
-			ledger.StartFinalizing()
+			ledger.StartFinalizingWithHeartbeat()
 			runFile(t, newAmountsCommand(t, runs[0]))
 			position := getLedgerSize(t, ledger)
 			runFile(t, newAmountsCommand(t, runs[1]))
@@ -107,7 +107,7 @@ func TestRunAtALaggingNodeLosesItsManifestAndMovesNoRow(t *testing.T) {
 
 func TestRunThatLosesItsManifestContinuesWithTheNextOne(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	runFile(t, newAmountsCommand(t, "1"))
 	hideEntries(t, ledger, 0, "/v1/notes")
 	expectOutput(t, newAmountsCommand(t, "1 2"), "1.00 USD (already sent)", "final member-001/usd 2.00 USD")
@@ -115,7 +115,7 @@ func TestRunThatLosesItsManifestContinuesWithTheNextOne(t *testing.T) {
 
 func TestLaterManifestDoesNotHideARetryInTransit(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	runFile(t, newAmountsCommand(t, "1 9000000"))
 	runWithoutTransfers(t, ledger, newAmountsCommand(t, "1 9000000!"))
 	require.Equal(t, "final rejected/AM04 final", formatStatuses(runFile(t, newAmountsCommand(t, "1 9000000 2"))))
@@ -124,7 +124,7 @@ func TestLaterManifestDoesNotHideARetryInTransit(t *testing.T) {
 
 func TestManifestCoversEveryMemo(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	const first, second = "usd,member-002,usd,100,USD,Bo\n", "usd,member-002,usd,100,USD,Ada\n"
 	runWithoutTransfers(t, ledger, newFileCommand(t, payrollHeader+first))
 	expectError(t, newFileCommand(t, payrollHeader+second+first), "may still be in transit")
@@ -133,7 +133,7 @@ func TestManifestCoversEveryMemo(t *testing.T) {
 
 func TestFinishedRunPermitsCorrectionsAndAppendedRows(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	for _, step := range [][2]string{
 		{"9000000 9000001", "rejected/AM04 rejected/AM04"}, {"8000000!", "rejected/AM04"}, {"2 1 4!", "final final final"}, {"2 1 4 8", "final final final final"},
 	} {
@@ -149,7 +149,7 @@ func TestFinishedRunPermitsCorrectionsAndAppendedRows(t *testing.T) {
 func TestLaggingNodeReportsTheRetryOfARejectedRow(t *testing.T) {
 	for _, id := range []string{"", transferID} {
 		ledger := startLedger(t, 1)
-		ledger.StartFinalizing()
+		ledger.StartFinalizingWithHeartbeat()
 		send := newFileCommand(t, "id,"+payrollHeader+id+",usd,member-001,usd,1000001,USD,\n")
 		runFile(t, send)
 		expectOutput(t, "account issue usd --amount 1 --currency USD --id "+uuid.NewString(), "Status: final")
@@ -162,7 +162,7 @@ func TestLaggingNodeReportsTheRetryOfARejectedRow(t *testing.T) {
 
 func TestCancellationLetsAnUnfinishedFileChange(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	expectError(t, "transfer --cancel", "--reference is missing")
 	expectError(t, "transfer --cancel --reference January", "nothing was sent under")
 	id := runFile(t, newAmountsCommand(t, "1 2")+" --dry-run")[0].ID
@@ -182,14 +182,14 @@ func TestCancellationLetsAnUnfinishedFileChange(t *testing.T) {
 }
 
 func TestCancellationOfAFileConsumesItsStatedIDs(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n")
 	expectOutput(t, send+" --cancel", transferID+" rejected DS02")
 	require.Equal(t, "rejected/DS02", formatStatuses(runFile(t, send)))
 }
 
 func TestDeclinedRetryDoesNotBlockTheOtherRows(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	expectOutput(t, "account open payroll --currency USD", "Status: final")
 	send := newFileCommand(t, payrollHeader+"payroll,member-001,usd,500,USD,\npayroll,member-001,usd,5,USD,\n")
 	require.Equal(t, "rejected/AM04 rejected/AM04", formatStatuses(runFile(t, send)))

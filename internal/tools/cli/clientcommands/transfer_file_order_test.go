@@ -11,7 +11,7 @@ import (
 // runWithApprovals returns the statuses of a run with a token that needs an approval above 10 USD, and those of the
 // run after the approvals. The account payroll has balance.
 func runWithApprovals(t *testing.T, balance, rows string) (firstStatuses, secondStatuses string) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	expectOutput(t, "account open payroll --currency USD", "Status: final")
 	expectOutput(t, "transfer --from usd --to member-000/payroll --currency USD --amount "+balance, "Status: final")
 	output := expectOutput(t, "token create payroll --scopes submit,read --approval-threshold USD=10")
@@ -40,7 +40,7 @@ func TestRowThatNeedsAnApprovalKeepsItsOrder(t *testing.T) {
 }
 
 func TestCorrectedRetryNeedsOnlyItsOwnApproval(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	expectOutput(t, "account open empty --currency USD", "Status: final")
 	output := expectOutput(t, "token create clerk --scopes submit,read --approval-threshold USD=0")
 	token := " --token-file " + writeFile(t, "clerk", regexp.MustCompile(`Token: +(\S+)`).FindSubmatch([]byte(output))[1])

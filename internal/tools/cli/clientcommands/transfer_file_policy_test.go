@@ -13,7 +13,7 @@ import (
 
 func TestDryRunFailsForAClosedCreditAccount(t *testing.T) {
 	ledger := startLedger(t, 2)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, formatRows("1"))
 	setIncomingPolicy(t, ledger, "closed")
 	expectError(t, send+" --dry-run", "row 2: account member-001/usd is closed")
@@ -25,7 +25,7 @@ func TestDryRunFailsForAClosedCreditAccount(t *testing.T) {
 
 func TestReservationCannotOutlastADeadlineWithoutAUTCOffset(t *testing.T) {
 	ledger := apitest.NewMessageLedger(t, 2)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	debtor := ledger.Nodes[0]
 	selectNode(t, debtor)
 	setIncomingPolicy(t, ledger, client.IncomingRequireAcceptance)

@@ -43,7 +43,7 @@ var allReleases = []string{"0.1.0", "0.2.0", "0.3.0"}
 
 func startVersion3Ledger(t *testing.T) *apitest.Ledger {
 	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)))
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	return ledger
 }
 
@@ -124,7 +124,7 @@ func TestRowThatAReleaseSentIsRetriedOnce(t *testing.T) {
 func TestNoReleasedCommandPaysAFileOfThisReleaseAgain(t *testing.T) {
 	runOnReleases(t, allReleases, func(t *testing.T, _ string, released releasedCommand) {
 		ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
-		ledger.StartFinalizing()
+		ledger.StartFinalizingWithHeartbeat()
 		_, laterRows, _ := strings.Cut(payrollRows, "Ada\nusd,member-001,usd,10,USD,Ada\n")
 		for index, variants := range [][]string{
 			{payrollHeader + payrollRows, payrollHeader + laterRows, addIDs(payrollHeader + payrollRows)},
@@ -164,7 +164,7 @@ func formatAccountMessage(creditorAccount string) string {
 
 func TestFileThatTheFirstReleasePaysInVersion4IsNotPaidAgain(t *testing.T) {
 	runOnReleases(t, allReleases[:1], func(t *testing.T, _ string, released releasedCommand) {
-		connectLedger(t, apitest.NewMessageLedger(t, 1)).StartFinalizing()
+		connectLedger(t, apitest.NewMessageLedger(t, 1)).StartFinalizingWithHeartbeat()
 		for index, content := range []string{
 			payrollHeader + payrollRows, formatAccountMessage("<Id><Othr><Id>12345</Id></Othr></Id>"), formatAccountMessage("<Prxy><Id>1</Id></Prxy>"),
 		} {
@@ -232,7 +232,7 @@ func TestRunThatSpansTheActivationChecksItsRows(t *testing.T) {
 func TestRetryOfAnEarlierReleaseInTransitPaysNoRowTwice(t *testing.T) {
 	for _, arrivesFirst := range []bool{false, true} {
 		ledger := startLedger(t, 1)
-		ledger.StartFinalizing()
+		ledger.StartFinalizingWithHeartbeat()
 		network, err := ledger.Nodes[0].Client.GetNetwork(t.Context())
 		require.NoError(t, err)
 		formatReleasedAttempt := func(rejectionCount int) string {

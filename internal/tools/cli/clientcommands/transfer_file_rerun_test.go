@@ -83,7 +83,7 @@ func setIncomingPolicy(t *testing.T, ledger *apitest.Ledger, policy string) {
 }
 
 func TestPaidFileWithAddedIDsSendsNothing(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	results := runFile(t, newFileCommand(t, formatRows("1", "2")))
 	formatCommand := func(firstID, secondID string) string {
 		return newFileCommand(t, "id,"+payrollHeader+firstID+",usd,member-001,usd,1,USD,\n"+secondID+",usd,member-001,usd,2,USD,\n")
@@ -95,7 +95,7 @@ func TestPaidFileWithAddedIDsSendsNothing(t *testing.T) {
 }
 
 func TestCaseOfAReferenceMattersInNoLanguage(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	for index, references := range [][]string{
 		{"Kasım-maaş", "KASIM-MAAŞ"}, {"ARALIK-İKRAMİYESİ", "aralık-ikramiyesi"}, {"Işık-ırmak", "ışık-Irmak", "IŞIK-IRMAK"}, {"μισθος-11", "ΜΙΣΘΟΣ-11"}, {"ΜΑΡΤΙΟΣ", "μαρτιος"},
 		{"Straßburg", "STRASSBURG", "STRAẞBURG"}, {"MASSSTAB", "Maßstab"}, {"İzmir", "i\u0307zmir"},
@@ -118,7 +118,7 @@ func rejectForLackOfFunds(t *testing.T) (line string, rejection paymentfile.Resu
 }
 
 func TestRowThatLackedFundsHasOneChainOfAttempts(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send, rejection := rejectForLackOfFunds(t)
 	expectOutput(t, send+" --retry-rejected", " final ")
 	_, _ = runCommand(t, "transfer --from payroll --to member-001/usd --amount 1 --currency USD --id "+rejection.RetryID) // The balance shows its effect.
@@ -128,7 +128,7 @@ func TestRowThatLackedFundsHasOneChainOfAttempts(t *testing.T) {
 
 func TestFileWaitsForACurrentCheckpoint(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	node, stated := ledger.Nodes[0], newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n")
 	node.SetState(client.NodeStalled)
 	for _, send := range []string{stated, newFileCommand(t, formatRows("1"))} {
@@ -160,7 +160,7 @@ func storeRows(t *testing.T, ledger *apitest.Ledger, line string) []paymentfile.
 
 func TestResentMessageIsReportedAsPaidAfterAConflict(t *testing.T) {
 	ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
 	expectOutput(t, newFileCommand(t, message), "final")
 	hideOperations(t, ledger.Nodes[0], apitest.FormatUETR(1))
@@ -171,7 +171,7 @@ func TestResentMessageIsReportedAsPaidAfterAConflict(t *testing.T) {
 
 func TestStartedFileReportsARowThatCanNoLongerBeSent(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	const header, paidRow = "id,expires_at," + payrollHeader, transferID + ",,usd,member-001,usd,1,USD,\n"
 	expectOutput(t, newFileCommand(t, header+paidRow), "final")
 	editMembers(t, ledger.Nodes[0], func(members []client.Member) { members[2].State = "suspended" })
@@ -201,7 +201,7 @@ func TestExpiryIsNeverLeftToTheNodeIfAMessageHasADeadline(t *testing.T) {
 func TestFileThatChangesDuringTheRunFailsTheCommand(t *testing.T) {
 	for requestPath, expectedBalance := range map[string]string{"/v1/network": "1000000.00", "/v1/transfers/bulk": "999999.00"} {
 		ledger := startLedger(t, 1)
-		ledger.StartFinalizing()
+		ledger.StartFinalizingWithHeartbeat()
 		path := writeFile(t, "payments", []byte(formatRows("1")))
 		completeFile := sync.OnceValue(func() error { return os.WriteFile(path, []byte(formatRows("1", "2")), 0o600) })
 		startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
@@ -216,7 +216,7 @@ func TestFileThatChangesDuringTheRunFailsTheCommand(t *testing.T) {
 }
 
 func TestFileWithTheNilIDSendsNothing(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	expectError(t, newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n"+uuid.Nil.String()+",usd,member-001,usd,2,USD,\n"), "row 3: the ID is the nil UUID")
 	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
 }
@@ -230,7 +230,7 @@ func TestTokenWithoutReadMemosContinuesItsFile(t *testing.T) {
 	resent := newFileCommand(t, strings.Replace(message, ">M1<", ">M2<", 1))
 	expectOutput(t, newFileCommand(t, message)+" --no-wait", "pending")
 	expectOutput(t, resent+" --no-wait", "pending member-001/usd 10.00 USD (already sent)")
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	expectOutput(t, resent, "final member-001/usd 10.00 USD (already sent)")
 	expectError(t, newFileCommand(t, strings.Replace(message, "Ada Berg", "Bo Berg", 1)), "another memo")
 	expectError(t, newFileCommand(t, apitest.FormatRecallMessage(1)), `needs the scope "read_memos"`)
@@ -291,6 +291,6 @@ func TestDependentRowsKeepTheirOrderInRequestsThatAProxySplits(t *testing.T) {
 	send := newFileCommand(t, "id,"+payrollHeader+uuid.NewString()+",usd,member-001,usd,1000000,USD,\n"+transferID+",usd,member-001,usd,1,USD,\n")
 	expectError(t, send+" --no-wait --timeout 1s", "is not known yet")
 	require.False(t, isLastRowSent.Load())
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	require.Equal(t, "final rejected/AM04", formatStatuses(runFile(t, send)))
 }

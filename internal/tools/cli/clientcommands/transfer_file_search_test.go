@@ -6,7 +6,7 @@ import (
 )
 
 func TestRefusalOfALargeFileNamesTheEqualRow(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	const paidRow = "usd,member-001,usd,10,USD,Ada\n"
 	expectOutput(t, newFileCommand(t, addIDs(payrollHeader+paidRow)), "final")
 	expectError(t, newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,Bo\n", 4001)+paidRow), "row 4003: it equals payment")

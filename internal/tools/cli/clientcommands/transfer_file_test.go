@@ -58,7 +58,7 @@ func TestFileIsPaidOnceAcrossRuns(t *testing.T) {
 	send := newFileCommand(t, payrollHeader+payrollRows)
 	expectOutput(t, send+" --dry-run", "unsent member-002/usd 5.25 USD")
 	expectError(t, send+" --timeout 500ms", "the outcome of 3 of 3 payments is not known yet")
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	reportPath := filepath.Join(t.TempDir(), "results.csv")
 	expectOutput(t, send+" --report "+reportPath, "final member-001/usd 10.00 USD", "final member-002/usd 5.25 USD")
 	expectOutput(t, send+" --report "+reportPath, "final member-002/usd 5.25 USD (already sent)")
@@ -79,7 +79,7 @@ func TestFileIsPaidOnceAcrossRuns(t *testing.T) {
 }
 
 func TestChangedFileSendsNothing(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	const first, second, third = "usd,member-001,usd,300,USD,One\n", "usd,member-001,usd,300,USD,Two\n", "usd,member-002,usd,1,USD,\n"
 	expectOutput(t, newFileCommand(t, payrollHeader+first+second), "final")
 	for rows, expected := range map[string]string{
@@ -99,14 +99,14 @@ func TestChangedFileSendsNothing(t *testing.T) {
 func TestFileThatRelease010StartedIsRefused(t *testing.T) {
 	// Release 0.1.0 derives these IDs for the first row, under the reference January and under none.
 	for _, id := range []string{"b2ef7583-93d3-4acb-aa87-e10c762e91e1", "62b53d06-e11e-4cfd-a0ca-4b503268249f"} {
-		startLedger(t, 1).StartFinalizing()
+		startLedger(t, 1).StartFinalizingWithHeartbeat()
 		expectOutput(t, "transfer --from usd --to member-001/usd --amount 10 --currency USD --memo Ada --id "+id, "Status: final")
 		expectError(t, newFileCommand(t, payrollHeader+payrollRows), "finish the file with that release")
 	}
 }
 
 func TestControlSumDetectsMissingRows(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, strings.TrimSpace(payrollHeader+payrollRows))
 	expectError(t, send, "may be truncated")
 	expectError(t, send+" --control-sum 35.25", "add up to 25.25")
@@ -117,7 +117,7 @@ func TestControlSumDetectsMissingRows(t *testing.T) {
 
 func TestReportRejectsOnlyWhatNoRerunPays(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	editMembers(t, ledger.Nodes[0], func(members []client.Member) {
 		members[0].BIC, members[1].BIC, members[2].ClearingID = "LAAASEL0", "LAABUSL0", "000000010"
 	})
@@ -147,7 +147,7 @@ func TestReportRejectsOnlyWhatNoRerunPays(t *testing.T) {
 }
 
 func TestInvalidFileSendsNothing(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	for lastRow, expected := range map[string]string{
 		`usd,member-001,usd,"1,234",USD,`: `row 5: ambiguous amount: "1,234"`,
 		"usd,member-001,absent,1,USD,":    "row 5: account member-001/absent does not exist",
@@ -162,14 +162,14 @@ func TestInvalidFileSendsNothing(t *testing.T) {
 
 func TestFileWithASuspendedCreditorSendsNothing(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	editMembers(t, ledger.Nodes[0], func(members []client.Member) { members[2].State = "suspended" })
 	expectError(t, newFileCommand(t, payrollHeader+payrollRows), "row 4: creditor member-002 is suspended")
 	expectOutput(t, "account usd", "Balance: 1000000.00 USD")
 }
 
 func TestRejectedRowIsSentAgainOnlyOnRequest(t *testing.T) {
-	startLedger(t, 1).StartFinalizing()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, payrollHeader+"usd,member-001,usd,1,USD,\nusd,member-001,usd,1000000,USD,\n")
 	expectError(t, send, "1 of 2 payments were not paid")
 	expectOutput(t, "account issue usd --amount 1 --currency USD", "Status: final")
@@ -198,7 +198,7 @@ func TestExpiredRowIsSentAgainOnlyOnRequest(t *testing.T) {
 
 func TestNodeWithoutOldHistorySendsNoFile(t *testing.T) {
 	ledger := startLedger(t, 1)
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/transfers/known" {
 			_ = json.NewEncoder(writer).Encode(client.IDList{IDs: strings.Split(request.URL.Query().Get("ids"), ",")})
