@@ -45,7 +45,9 @@ func (r *run) resolveAcknowledged(ctx context.Context) (unresolvedCount int) {
 			indexes = append(indexes, uint32(index))
 		}
 	}
-	r.waitUntil(ctx, func() bool {
+	eventContext, cancelEventWait := context.WithTimeout(ctx, r.debtorEventTimeout)
+	defer cancelEventWait()
+	r.waitUntil(eventContext, func() bool {
 		indexes = slices.DeleteFunc(indexes, func(index uint32) bool { return r.debtorEventTimes[r.getRequest(index).Number].Load() != 0 })
 		return len(indexes) == 0
 	})

@@ -42,7 +42,9 @@ type run struct {
 	loadDuration time.Duration
 	loadStart    time.Time
 	// drainTimeout bounds each wait after the load: for responses, for nodes and for events.
-	drainTimeout          time.Duration
+	drainTimeout time.Duration
+	// debtorEventTimeout bounds the wait for an acknowledged transfer's event, after which the transfer is looked up.
+	debtorEventTimeout    time.Duration
 	nodes, secondaryNodes []*node // By member.
 	driverUsage           usage
 	packets               *packetnet.Client // Nil without Spec.Packets.
@@ -94,7 +96,7 @@ func newRun(plan *Plan, progress io.Writer) (*run, error) {
 	count, record := len(load.Requests), history.NewRecord(load)
 	record.HasNewAccounts, record.HasPolicies = plan.scenario.hasGreedyMember, plan.scenario.requiresAcceptance
 	return &run{
-		Plan: plan, progress: progress, record: record, loadDuration: duration, drainTimeout: defaultDrainTimeout,
+		Plan: plan, progress: progress, record: record, loadDuration: duration, drainTimeout: defaultDrainTimeout, debtorEventTimeout: defaultDrainTimeout,
 		responseTimes: make([]timestamp, count), debtorEventTimes: make([]atomic.Uint32, count), creditorEventTimes: make([]atomic.Uint32, count),
 	}, nil
 }

@@ -23,7 +23,7 @@ func runOnFakeCluster(t *testing.T, options Options, defects defects) *Report {
 		t.Fatal(err)
 	}
 	if defects.losesAcknowledged {
-		r.drainTimeout = 3 * time.Second
+		r.debtorEventTimeout = time.Second
 	}
 	report, err := r.executePlan(t.Context(), startFakeCluster(t, r.accounts, defects), nil, func(context.Context, time.Time) error { return nil })
 	if err != nil {
@@ -77,7 +77,7 @@ func TestWipeDoesNotExcuseEventsAfterTheRecovery(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.drainTimeout = 3 * time.Second
+	r.debtorEventTimeout = time.Second
 	r.wipedMembers, r.Spec.Faults = []int{2}, []labnet.Fault{{AtSeconds: -10, Action: labnet.ActionWipe, Members: []int{2}}}
 	report, err := r.executePlan(t.Context(), startFakeCluster(t, r.accounts, defects{prunesEvents: true}), nil, func(context.Context, time.Time) error { return nil })
 	if err != nil {

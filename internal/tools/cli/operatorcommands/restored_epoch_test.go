@@ -3,6 +3,7 @@ package operatorcommands_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,14 +49,15 @@ func TestRestoredSignersFinalizeNothingUntilTheyGiveUpTheLaterEpoch(t *testing.T
 		require.NoError(t, os.Rename(filepath.Join(directory, "data.old"), filepath.Join(directory, "data")))
 		requireCommand(t, "override-recovery", "--accept-risk", "--config", filepath.Join(directory, config.FileName))
 	})
-	for deadline := time.Now().Add(observationDuration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if status, err := nodes[1].GetStatus(t.Context()); err == nil {
-			require.Zero(t, status.Checkpoint.Slot, "the final slot of the restored ledger")
+	observationEnd := time.Now().Add(observationDuration)
+	devnettest.WaitUntil(t, "the end of epoch 0 as the reason, which follows the search for a snapshot", func() bool {
+		status, err := nodes[1].GetStatus(t.Context())
+		if err != nil {
+			return false
 		}
-	}
-	status, err := nodes[1].GetStatus(t.Context())
-	require.NoError(t, err)
-	require.Contains(t, status.Reason, "epoch 0 is proven to have ended")
+		require.Zero(t, status.Checkpoint.Slot, "the final slot of the restored ledger")
+		return time.Now().After(observationEnd) && strings.Contains(status.Reason, "epoch 0 is proven to have ended")
+	})
 
 	restartNodes(func(directory string) {
 		require.NoError(t, os.Remove(filepath.Join(directory, "tokens", "epochs.trusted")))
