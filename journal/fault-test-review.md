@@ -14,3 +14,16 @@ A model that did not write them compared the changes from commit 58f93f6 to b4dc
 
 The last two are the recorded cost of [a fix](bug-overload-admitted-late.md), which made `TestOverloadIsRefusedAtItsSource` stricter. They stay as they are,
 since none of that fix's variants both admitted such a step and kept the latency.
+
+## Both are restored
+
+[The governed capacity](governed-capacity.md) ends that conflict. A node of two cores used to assume 90,000 transfers/s. A network whose capacity is 100,000 now assumes the same, so both tests have their
+earlier workloads back, with that capacity in genesis. They keep the later workloads too.
+
+| Test | Capacity | Result |
+|---|---|---|
+| `TestSustainableLoadIsNeverRefused`, step to 90,000/s | 100,000 | No refusal |
+| `TestOverloadKeepsLatencyAndThroughput`, 180,000/s on a network that carries 90,000 (formerly "two cores") | 100,000 | Within its limits |
+| `TestSaturatedThirdCausesNoRefusalElsewhere`, step from 8,000/s to 64,000/s | 100,000 | No refusal at a fast member in 20 of 20 seeds |
+| The same | Default, 50,000 | 306 to 516 refusals in three seeds. The load exceeds the capacity, so that is the documented rule. |
+| The same test, step to four times the base load | Default | No refusal at a fast member in 20 of 20 seeds |

@@ -67,15 +67,25 @@ func TestOverloadIsRefusedAtItsSource(t *testing.T) {
 }
 
 func TestSaturatedThirdCausesNoRefusalElsewhere(t *testing.T) {
-	t.Parallel()
-	const slowCount = 5
-	config := newOverloadConfig(slowCount)
-	config.Duration, config.Overload.At, config.Overload.Duration = 12*time.Second, startupTime, 8*time.Second
-	// The base load sets the assumed capacity. With this one, twice the slow members' capacity is a step that nodes admit.
-	config.TransfersPerSecond, config.Overload.TransfersPerSecond = overloadCapacity/2, 3*overloadCapacity/2
-	result, err := Run(config)
-	refused := result.RefusedMembers[countBetween(result.RefusalTimes, 0, config.Overload.At):]
-	if err != nil || slices.ContainsFunc(refused, func(member protocol.MemberIndex) bool { return member >= slowCount }) {
-		t.Errorf("expected refusals at most at the slow members, actual %v and the error %v", refused, err)
+	// The base rate stands for 8,000 transfers/s. Each step ends at twice the slow members' capacity, and within the governed one.
+	for name, test := range map[string]struct{ baseRate, capacityPerSecond int }{
+		"step to 32,000 at the default capacity":  {baseRate: 100},
+		"step to 64,000 at a capacity of 100,000": {baseRate: 50, capacityPerSecond: 100_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const slowCount = 5
+			config := newOverloadConfig(slowCount)
+			config.Duration, config.Overload.At, config.Overload.Duration = 12*time.Second, startupTime, 8*time.Second
+			config.TransfersPerSecond, config.Overload.TransfersPerSecond = test.baseRate, 2*overloadCapacity-test.baseRate
+			config.AdjustGenesis = func(genesis *protocol.Genesis) {
+				genesis.Configuration.Parameters.CapacityPerSecond = test.capacityPerSecond
+			}
+			result, err := Run(config)
+			refused := result.RefusedMembers[countBetween(result.RefusalTimes, 0, config.Overload.At):]
+			if err != nil || slices.ContainsFunc(refused, func(member protocol.MemberIndex) bool { return member >= slowCount }) {
+				t.Errorf("expected refusals at most at the slow members, actual %v and the error %v", refused, err)
+			}
+		})
 	}
 }

@@ -25,6 +25,8 @@ const (
 // modelBaseRate. The rates, the file and the stall begin at modelEventStart, and the rates end at modelEventEnd.
 type networkModel struct {
 	capacity, rate, lastSenderRate, fileCount, memoBytes int
+	// governedCapacity is the parameter CapacityPerSecond, whereas capacity is what the network carries.
+	governedCapacity int
 	// fillerRate is what a third of the producers add to their own blocks.
 	fillerRate int
 	// finalityDelay is the least time from a block's slot to its finality.
@@ -58,7 +60,9 @@ type modelRun struct {
 
 func (n networkModel) runModel(t *testing.T) *modelRun {
 	t.Parallel()
-	network := protocol.NewNetwork(protocoltest.NewFixture(modelProducerCount, modelProducerCount, modelProducerCount).Genesis)
+	genesis := protocoltest.NewFixture(modelProducerCount, modelProducerCount, modelProducerCount).Genesis
+	genesis.Configuration.Parameters.CapacityPerSecond = n.governedCapacity
+	network := protocol.NewNetwork(genesis)
 	r := &modelRun{networkModel: n, network: network, submitTimes: map[protocol.OperationID]time.Duration{}, bodies: map[[2]uint64][]*protocol.Batch{}}
 	for member := range protocol.MemberIndex(modelSenderCount) {
 		settings := Settings{

@@ -21,6 +21,7 @@ func TestSustainableLoadIsNeverRefused(t *testing.T) {
 		"slow finality with full filler": {finalityDelay: 5 * time.Second, fillerRate: 30_000},
 		"step to 40,000 per second":      {rate: 40_000, capacity: 50_000, finalityDelay: time.Second},
 		"step to 50,000 per second":      {rate: 50_000, capacity: 60_000, finalityDelay: time.Second},
+		"step to 90,000 per second":      {rate: 90_000, capacity: 110_000, governedCapacity: 100_000, finalityDelay: time.Second},
 		"one sender steps to 20,000":     {lastSenderRate: 20_000, capacity: 40_000},
 		"payroll":                        {fileCount: 20_000, capacity: 15_000, finalityDelay: time.Second},
 		"two payrolls":                   {fileCount: 40_000, capacity: 30_000, finalityDelay: time.Second},
@@ -35,12 +36,13 @@ func TestSustainableLoadIsNeverRefused(t *testing.T) {
 
 func TestOverloadKeepsLatencyAndThroughput(t *testing.T) {
 	for name, model := range map[string]networkModel{
-		"capacity 20,000": {capacity: 20_000, rate: 40_000},
-		"capacity 90,000": {capacity: 90_000, rate: 180_000},
-		"capacity 40,000": {capacity: 40_000, rate: 80_000},
-		"capacity 60,000": {capacity: 60_000, rate: 120_000},
-		"harsh":           {capacity: 40_000, rate: 80_000, finalityDelay: 1400 * time.Millisecond, roundTripTime: harshRoundTripTime},
-		"one sender":      {capacity: 40_000, lastSenderRate: 72_000},
+		"capacity 20,000":   {capacity: 20_000, rate: 40_000},
+		"capacity 90,000":   {capacity: 90_000, rate: 180_000},
+		"governed capacity": {capacity: 90_000, governedCapacity: 100_000, rate: 180_000},
+		"capacity 40,000":   {capacity: 40_000, rate: 80_000},
+		"capacity 60,000":   {capacity: 60_000, rate: 120_000},
+		"harsh":             {capacity: 40_000, rate: 80_000, finalityDelay: 1400 * time.Millisecond, roundTripTime: harshRoundTripTime},
+		"one sender":        {capacity: 40_000, lastSenderRate: 72_000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run := model.runModel(t)
