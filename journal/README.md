@@ -254,12 +254,10 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 
 ### Open
 
-- [Under packet loss, an attack's onset delayed transfers](bug-attack-onset-with-loss.md): reduced, and still open without datagrams.
+- [Without UDP, packet loss on long paths delays transfers](bug-blocked-udp-with-loss.md): open. It has three cases: [a crashed third](bug-crashed-third-with-real-loss.md), [an attack's onset](bug-attack-onset-with-loss.md) and [a lossy near producer](bug-lossy-near-producer-delays-bulk.md).
+- [Finality resumes slowly on long paths](bug-resumption-on-long-paths.md): open.
 - [A Byzantine region kept its quarantine away](bug-byzantine-region-voids-reports.md): replaced by acknowledged citations; [what remains](coordination-on-real-links.md#on-the-machines).
 - [Network change is slow](bug-network-change-is-slow.md): reduced, and still open.
-- [Lossy near producer delays bulk](bug-lossy-near-producer-delays-bulk.md): open without datagrams.
-- [On real TCP, packet loss delays transfers far beyond 12 s](bug-crashed-third-with-real-loss.md): fixed by datagrams, and open as `blocked-udp-with-loss` without them.
-- [Untraced slow runs](bug-untraced-slow-runs.md): open, with no known cause.
 - [A row that was pending at the activation paid beside its variant](bug-row-pending-at-activation.md): the double payment is fixed; its rule causes the open `version-3-transfer-resembles-row`.
 
 ### Stated as an assumption or a rule
@@ -341,6 +339,7 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [Under packet loss, the quarantine held honest producers](bug-evasive-third-with-loss.md): its fix was replaced by datagrams and acknowledged citations; the attacks that remain are open above.
 - [Lying third with real loss](bug-lying-third-with-real-loss.md): its fix was replaced by datagrams and acknowledged citations; the attacks that remain are open above.
 - [A crashed third with packet loss took over 12 s](bug-crashed-third-with-loss.md): its fix was replaced by datagrams and acknowledged citations; the attacks that remain are open above.
+- [Untraced slow runs](bug-untraced-slow-runs.md): never traced; the measured design is gone.
 - [On real TCP, the first large request takes 13 s](bug-first-file-stalls-real-tcp.md): ended by datagrams.
 - [Two proposals stop ledger](bug-two-proposals-stop-ledger.md): ended with protocol versions 1 and 2 and their releases.
 - [Removals around new signer stop ledger](bug-removals-around-new-signer-stop-ledger.md): ended with protocol versions 1 and 2 and their releases.
@@ -716,6 +715,7 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 
 ### Defects in tests
 
+- [Reproducers that could not fail](reproducers-in-the-simulator.md): replaced by deterministic ones.
 - [An outbox test that hung under load](flaky-outbox-test.md): the test waited for a batch that never came; fixed.
 - [A transport test that failed once in CI](flaky-transport-test.md): a shortened timeout closed a connection; fixed.
 - [Tests that failed now and then on a loaded machine](flaky-tests-under-load.md): one bug of the product, and otherwise wrong tests; fixed.

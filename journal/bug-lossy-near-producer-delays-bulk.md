@@ -15,4 +15,4 @@
 which in the router's harness gives 4.8 instead of 8.6 s (`TestBypassedBatchDoesNotReturnToItsNearProducer`). On real TCP it gained nothing measurable: 8.0, 9.4 and 12.9 s,
 against 8.7 to 13.9 s in six runs without it. So that was not the main cause.
 
-**Test.** `TestKnownIssuesStillShow/lossy-near-producer-delays-bulk`.
+It is now a case of [blocked-udp-with-loss](bug-blocked-udp-with-loss.md).

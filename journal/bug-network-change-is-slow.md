@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), testing real TCP and the core.
 
-**Open, with no test.** [One entry](bug-crashed-third-with-real-loss.md) has the figures and causes of the step in the delay and of the healed split, and [another](core-leads.md) those of the node with one link.
+**Open.** [One entry](bug-crashed-third-with-real-loss.md) has the figures and causes of the step in the delay and of the healed split, and [another](core-leads.md) those of the node with one link.
 
 ## With datagrams
 
@@ -16,3 +16,8 @@
 
 The rates were thus not the cause at this load. From 8 s after the step on, the median message is under 10 ms later than its path, but a block takes 4 to 6 s to become final.
 Before that, batches miss their slots, because a round trip is the minimum of six probes. After a split on `harsh`, the connections and the first checkpoint took 2.4 s, and a new block was final after 4.0 s.
+
+## Test
+
+`TestKnownIssuesStillShow/network-change-is-slow` leaves one of 30 producers on `harsh` a single link. Its slowest transfer took 17.4, 18.9 and 17.9 s in three seeds, which is more than the
+14.6 s of [the first measurement](core-leads.md), with another peer and load. The step in the delay stays just below the limit in the simulator: 9.8 to 11.9 s in six runs of 10 and 16 nodes. So it has no test.

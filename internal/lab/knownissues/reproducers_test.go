@@ -1,140 +1,122 @@
 package knownissues
 
 import (
-	"context"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"runtime"
+	"cmp"
+	"fmt"
 	"slices"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/lab/simulator"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const (
-	repositoryRoot = "../../.."
-	// The exit codes of a reproducer.
-	promiseHeldCode = 0
-	bugShownCode    = 1
-	// A reproducer runs again, up to maxRunCount times, unless the bug shows.
-	maxRunCount = 3
-	runTimeout  = 15 * time.Minute
-	// coresPerReproducer limits the reproducers that run at once.
-	coresPerReproducer = 4
+	// faultStart is the end of the warm-up of a simulator.Scenario.
+	faultStart = 10 * time.Second
+	// quorumReturnTime is when the signers of newQuorumRestartConfig start again.
+	quorumReturnTime = 50 * time.Second
+	// promotedMember gains both roles in newRoleChangeConfig.
+	promotedMember = 6
+
+	maxFinalityLatency = 12 * time.Second
+	maxResumptionTime  = 5 * time.Second
 )
 
-var issueNamePattern = regexp.MustCompile("(?m)^\\| `([a-z0-9-]+)`( \\((timing|no test)\\))? \\|")
-
-// readKnownIssues maps each name in the README's section to its note: "", "timing" or "no test".
-func readKnownIssues(t *testing.T) map[string]string {
-	readme, err := os.ReadFile(filepath.Join(repositoryRoot, "README.md"))
-	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	notes := map[string]string{}
-	for _, match := range issueNamePattern.FindAllStringSubmatch(section, -1) {
-		notes[match[1]] = match[3]
-	}
-	return notes
+// reproducers has the names of the rows in README.md.
+var reproducers = map[string]reproducer{
+	"blocked-udp-with-loss": {
+		seedCount: 12, findViolation: findSlowInterval,
+		newConfig: selectAttack("boundary-echoed", simulator.Scenario{MemberCount: 25, LossPercent: 1, IsTCPOnly: true}),
+	},
+	"large-attack-fills-slow-links": {
+		seedCount: 6, findViolation: findSlowInterval,
+		newConfig: selectAttack("echoed-threshold", simulator.Scenario{MemberCount: 20, LossPercent: 5, LinkMbit: 150}),
+	},
+	"equivocation-flood-exceeds-limit": {
+		firstSeed: 30003, seedCount: 40, findViolation: findSlowInterval,
+		newConfig: selectAttack("equivocation-flood", simulator.Scenario{MemberCount: 20, LossPercent: 5, Duration: 25 * time.Second}),
+	},
+	"network-change-is-slow":    {seedCount: 3, newConfig: newSingleLinkConfig, findViolation: findSlowInterval},
+	"resumption-on-long-paths":  {seedCount: 3, newConfig: newQuorumRestartConfig, findViolation: findSlowResumption},
+	"new-role-refuses-payments": {seedCount: 3, newConfig: newRoleChangeConfig, findViolation: findRefusalAtPromotedMember},
 }
 
-// listReproducers maps each bug's name to its script.
-func listReproducers(t *testing.T) map[string]string {
-	paths, err := filepath.Glob("testdata/*/*-*.py")
+// newHarshConfig completes scenario with 300 ms between regions, and by default gives every member both roles.
+func newHarshConfig(t *testing.T, seed uint64, scenario simulator.Scenario) simulator.Config {
+	scenario.Name, scenario.Network = cmp.Or(scenario.Name, "steady"), labnet.NetworkHarsh
+	scenario.SignerCount = cmp.Or(scenario.SignerCount, scenario.MemberCount)
+	scenario.ProducerCount, scenario.TransfersPerSecond = scenario.SignerCount, cmp.Or(scenario.TransfersPerSecond, 8000)
+	scenario.LinkMbit, scenario.Duration = cmp.Or(scenario.LinkMbit, 1000), cmp.Or(scenario.Duration, 20*time.Second)
+	scenario.ExecutionTimePerByte = simulator.MeasuredExecutionTimePerByte
+	config, err := scenario.NewConfig(seed)
 	require.NoError(t, err)
-	scripts := map[string]string{}
-	for _, path := range paths {
-		scripts[strings.TrimSuffix(filepath.Base(path), ".py")] = path
-	}
-	return scripts
+	config.MeasuresOrdering = false
+	return config
 }
 
-func TestReadmeNamesEachReproducer(t *testing.T) {
-	var expected, actual []string
-	for name := range listReproducers(t) {
-		expected = append(expected, name)
+func selectAttack(behavior string, scenario simulator.Scenario) func(*testing.T, uint64) simulator.Config {
+	scenario.Name, scenario.Behaviors = "byzantine", []string{behavior}
+	return func(t *testing.T, seed uint64) simulator.Config { return newHarshConfig(t, seed, scenario) }
+}
+
+// newSingleLinkConfig cuts all links of a producer but one.
+func newSingleLinkConfig(t *testing.T, seed uint64) simulator.Config {
+	config := newHarshConfig(t, seed, simulator.Scenario{MemberCount: 30, TransfersPerSecond: 100})
+	config.Faults = []simulator.Fault{{
+		Kind: simulator.FaultPartition, At: faultStart, Duration: config.Duration - faultStart,
+		Members: []protocol.MemberIndex{0}, ReachablePeers: []protocol.MemberIndex{2},
+	}}
+	return config
+}
+
+// newQuorumRestartConfig stops all ten signers, and starts seven again. Three of those had stopped 30 s before the others.
+func newQuorumRestartConfig(t *testing.T, seed uint64) simulator.Config {
+	const outageStart = quorumReturnTime - 10*time.Second
+	config := newHarshConfig(t, seed, simulator.Scenario{MemberCount: 10, TransfersPerSecond: 1000, Duration: 70 * time.Second})
+	config.Faults = []simulator.Fault{
+		{Kind: simulator.FaultPowerLoss, At: faultStart, Duration: quorumReturnTime - faultStart, Members: []protocol.MemberIndex{0, 1, 2}},
+		{Kind: simulator.FaultPowerLoss, At: outageStart, Duration: time.Hour, Members: []protocol.MemberIndex{3, 4, 5}},
+		{Kind: simulator.FaultPowerLoss, At: outageStart, Duration: quorumReturnTime - outageStart, Members: []protocol.MemberIndex{6, 7, 8, 9}},
 	}
-	for name, note := range readKnownIssues(t) {
-		if note != "no test" {
-			actual = append(actual, name)
+	return config
+}
+
+func newRoleChangeConfig(t *testing.T, seed uint64) simulator.Config {
+	config := newHarshConfig(t, seed, simulator.Scenario{MemberCount: promotedMember + 1, SignerCount: promotedMember, TransfersPerSecond: 100})
+	roles := governance.Roles{Member: fmt.Sprintf("member-%03d", promotedMember), IsProducer: true, IsSigner: true}
+	config.Faults = []simulator.Fault{{Kind: simulator.FaultEpochChange, At: faultStart, Change: &governance.Change{Roles: []governance.Roles{roles}}}}
+	return config
+}
+
+// findSlowInterval describes the first 10 s whose p99 exceeds maxFinalityLatency.
+func findSlowInterval(config simulator.Config, result simulator.Result) string {
+	const interval = 10 * time.Second
+	for start := time.Duration(0); start < config.Duration; start += interval {
+		if latency := result.GetLatency(990, start, start+interval); latency > maxFinalityLatency {
+			return fmt.Sprintf("the p99 from %s on is %s, and the limit is %s", start, latency, maxFinalityLatency)
 		}
 	}
-	require.ElementsMatch(t, expected, actual)
+	return ""
 }
 
-// buildEnvironment builds the programs, and returns the variables by which a reproducer finds them.
-func buildEnvironment(t *testing.T) []string {
-	source, err := filepath.Abs(repositoryRoot)
-	require.NoError(t, err)
-	directory := createSharedDirectory(t)
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-C", source, "-o", directory+"/", "./cmd/...").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return append(os.Environ(), "LINDQVIST_BIN="+directory, "LINDQVIST_SOURCE="+source)
-}
-
-// createSharedDirectory has a short path for Unix sockets, and lets a node run as another user.
-func createSharedDirectory(t *testing.T) string {
-	directory, err := os.MkdirTemp("", "issue-")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(directory) })
-	require.NoError(t, os.Chmod(directory, 0o755))
-	return directory
-}
-
-func runReproducer(t *testing.T, script string, environment []string) (exitCode int, output string) {
-	ctx, cancel := context.WithTimeout(t.Context(), runTimeout)
-	defer cancel()
-	directory := createSharedDirectory(t)
-	defer os.RemoveAll(directory)
-	log, err := os.Create(filepath.Join(t.TempDir(), "output"))
-	require.NoError(t, err)
-	defer log.Close()
-	command := exec.CommandContext(ctx, "python3", "-B", "-u", script)
-	command.Env, command.Stdout, command.Stderr = append(slices.Clip(environment), "TMPDIR="+directory), log, log
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	require.NoError(t, command.Start())
-	_ = command.Wait()
-	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // Ends the nodes that it has left.
-	text, err := os.ReadFile(log.Name())
-	require.NoError(t, err)
-	return command.ProcessState.ExitCode(), string(text[max(0, len(text)-2000):])
-}
-
-func TestKnownIssuesStillShow(t *testing.T) {
-	testtier.RequireFull(t)
-	if os.Geteuid() != 0 {
-		t.Skip("the reproducers need root, for network and mount namespaces")
+func findSlowResumption(_ simulator.Config, result simulator.Result) string {
+	index, _ := slices.BinarySearch(result.CommitTimes, quorumReturnTime)
+	if delay := result.CommitTimes[index] - quorumReturnTime; delay > maxResumptionTime {
+		return fmt.Sprintf("finality resumes after %s, and the limit is %s", delay, maxResumptionTime)
 	}
-	environment, notes := buildEnvironment(t), readKnownIssues(t)
-	permits := make(chan struct{}, max(1, runtime.NumCPU()/coresPerReproducer))
-	for name, script := range listReproducers(t) {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			permits <- struct{}{}
-			defer func() { <-permits }()
-			var exitCode int
-			var output string
-			for range maxRunCount {
-				exitCode, output = runReproducer(t, script, environment)
-				switch {
-				case exitCode == bugShownCode && strings.Contains(output, "BUG: "):
-					t.Logf("the bug shows, as expected:\n%s", output)
-					return
-				case notes[name] == "timing":
-					t.Skipf("the bug depends on a race or on latency, and this run exited with %d:\n%s", exitCode, output)
-				case strings.Contains(output, testtier.ReleasesVariable+" is not set"):
-					t.Skip(output)
-				}
-			}
-			require.NotEqual(t, promiseHeldCode, exitCode, "the bug is gone; remove its script and its row in README.md:\n%s", output)
-			t.Fatalf("the reproducer exited with %d and no verdict:\n%s", exitCode, output)
-		})
+	return ""
+}
+
+func findRefusalAtPromotedMember(_ simulator.Config, result simulator.Result) string {
+	for index, member := range result.RefusedMembers {
+		if member == promotedMember && result.RefusalTimes[index] > faultStart {
+			return fmt.Sprintf("member %d refuses a transfer at %s", member, result.RefusalTimes[index])
+		}
 	}
+	return ""
 }

@@ -47,6 +47,8 @@ type Fault struct {
 
 	// IsOneWay makes a partition drop only what the members send.
 	IsOneWay bool
+	// ReachablePeers keep their links to the members of a partition.
+	ReachablePeers []protocol.MemberIndex
 	// FlapPeriod, if set, heals a partition in every second period.
 	FlapPeriod                    time.Duration
 	LossPercent, DuplicatePercent int
@@ -59,6 +61,9 @@ type Fault struct {
 
 func (f *Fault) cutsLink(from, to protocol.MemberIndex, elapsed time.Duration) bool {
 	if f.Kind != FaultPartition || (f.FlapPeriod > 0 && (elapsed-f.At)/f.FlapPeriod%2 == 1) {
+		return false
+	}
+	if slices.Contains(f.ReachablePeers, from) || slices.Contains(f.ReachablePeers, to) {
 		return false
 	}
 	isFromInside, isToInside := slices.Contains(f.Members, from), slices.Contains(f.Members, to)

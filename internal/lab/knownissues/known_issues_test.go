@@ -1,0 +1,57 @@
+package knownissues
+
+import (
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/lab/simulator"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+// A reproducer shows its bug if findViolation returns a description for one of seedCount seeds. The first seed usually
+// suffices. The others keep a change that only alters the schedule of events from passing as a fix.
+type reproducer struct {
+	firstSeed, seedCount uint64
+	newConfig            func(t *testing.T, seed uint64) simulator.Config
+	findViolation        func(config simulator.Config, result simulator.Result) string
+}
+
+var issueRowPattern = regexp.MustCompile("(?m)^\\| `([a-z0-9-]+)` \\|")
+
+// A row whose name is followed by a note, such as "(no test)", has no reproducer here.
+func TestReadmeNamesEachReproducer(t *testing.T) {
+	readme, err := os.ReadFile("../../../README.md")
+	require.NoError(t, err)
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	var actual []string
+	for _, match := range issueRowPattern.FindAllStringSubmatch(section, -1) {
+		actual = append(actual, match[1])
+	}
+	require.ElementsMatch(t, slices.Collect(maps.Keys(reproducers)), actual)
+}
+
+func TestKnownIssuesStillShow(t *testing.T) {
+	testtier.RequireFull(t)
+	for name, test := range reproducers {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := test.firstSeed; seed < test.firstSeed+test.seedCount; seed++ {
+				config := test.newConfig(t, seed)
+				result, err := simulator.Run(config)
+				require.NoError(t, err, "seed %d", seed)
+				if violation := test.findViolation(config, result); violation != "" {
+					t.Logf("the bug shows with seed %d: %s", seed, violation)
+					return
+				}
+			}
+			t.Errorf("none of %d seeds shows the bug; turn its reproducer into a test of the simulator, and remove its row from README.md", test.seedCount)
+		})
+	}
+}

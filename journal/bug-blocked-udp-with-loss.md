@@ -1,0 +1,13 @@
+# Bug: blocked-udp-with-loss (open)
+
+**Cause.** A TCP connection on a long path loses a round trip or more with each lost packet, and starts slowly. [Datagrams with parity](uplink-trains.md#results) avoid both. Where a firewall blocks UDP, nodes fall back to TCP.
+The README had three rows for this. Each case has its own entry, with the attempts to fix it. All figures are for 300 ms between regions.
+
+| Case | Effect on TCP | With datagrams |
+|---|---|---|
+| [A crashed third, on real packets](bug-crashed-third-with-real-loss.md) | Without BBR, 1% loss can cost over 60 s, with refusals. With BBR, 12 s can be exceeded from 2% on, or at 1% by a first bulk request of 10 MB. | Within the limit |
+| [The nearest producer begins to lose 30% of its packets to the other regions](bug-lossy-near-producer-delays-bulk.md) | A first bulk request of 0.6 MB takes 8 to 13 s. | 1.8 to 2.6 s |
+| [A lying third at 1% loss, simulated](bug-attack-onset-with-loss.md) | 12 to 26 s in many runs, sometimes with refusals. A crashed third once gave 13 s. That is [worse than with release 0.3.0's rules](promise-check-of-version-4.md#review-of-the-changed-fault-tests). | 4 to 8 s |
+
+**Test.** `TestKnownIssuesStillShow/blocked-udp-with-loss` runs the last case: `boundary-echoed` on 25 nodes. The p99 of the worst 10 s was 14.5, 9.6 and 11.6 s in seeds 0 to 2.
+The simulator has no congestion window, so it cannot show the first two. Their Python scripts are in `internal/lab/knownissues/testdata/network` at commit d83c466f. They were not run again for this entry.
