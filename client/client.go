@@ -67,7 +67,7 @@ type Config struct {
 	// another of them, with its memos, when the one in use fails or falls behind.
 	SecondaryNodes []Endpoint
 	// FailoverNodes receive signed batches, look-ups and event streams from when Node fails until it is
-	// ready again. The client returns only what they prove: see ErrUnverified and docs/api.md.
+	// ready again. The client returns only what they prove: see ErrUnverified and docs/payments.md.
 	FailoverNodes []Endpoint
 	// Genesis is the genesis file, against which those proofs are verified. By default it comes from
 	// Node, so set it if the client must be able to start reading while Node is down.

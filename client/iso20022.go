@@ -20,7 +20,7 @@ const MaxMessageSizeBytes = 16 << 20
 // CodeMessageRefused is the problem of an ISO 20022 message of which this request sent nothing.
 const CodeMessageRefused = "message_refused"
 
-// The party data of a transfer. docs/iso20022.md lists the fields.
+// The party data of a transfer. docs/reference/api.md lists the fields.
 type (
 	// PaymentDetails holds the parties, identifiers, instructed amount, charges and purpose of a payment.
 	PaymentDetails = iso20022.PaymentDetails
@@ -70,7 +70,7 @@ func (c *Client) CancelFile(ctx context.Context, reference string) ([]Result, er
 	return response.Results, err
 }
 
-// MessageReport is a pacs.002. docs/iso20022.md explains its statuses.
+// MessageReport is a pacs.002. docs/reference/file-formats.md explains its statuses.
 type MessageReport struct {
 	XML         []byte `xml:"-"`
 	GroupStatus string `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>GrpSts"`

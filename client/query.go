@@ -116,7 +116,7 @@ func (c *Client) ReadLedger(ctx context.Context, query LedgerQuery) (LedgerPage,
 }
 
 // ReadBinaryLedger returns up to limit final entries from position from on, in the encoding of an
-// export (docs/audit.md). It costs the node a fraction of ReadLedger.
+// export (docs/reference/file-formats.md). It costs the node a fraction of ReadLedger.
 func (c *Client) ReadBinaryLedger(ctx context.Context, from uint64, limit int) ([]byte, error) {
 	return c.fetchBody(ctx, newLedgerRequest(from, limit, "binary"))
 }

@@ -10,7 +10,7 @@ which execution needs 120. A member on 20 Mbit/s waited 48 s at the peak rate. A
 ## Decision
 
 With kind flag 32, the hash covers a descriptor: the size, the first three bytes, the SHA-256, and the creditor's key of formats 3 and 4. That is everything that execution
-reads. [Signing](../docs/signing.md#detachable-memos) has the layout.
+reads. [Signing](../docs/reference/signing.md#detachable-memos) has the layout.
 
 | Question | Choice | Rejected |
 |---|---|---|

@@ -11,7 +11,7 @@ that the member's other node could still extend. One [wait](bug-lagging-node-pay
 ## Decision
 
 The node searches its member's history by content through one checkpoint, and signs that checkpoint into the operation. Execution checks the slots after it. No node has to be current, and none waits.
-[Equal payments](../docs/equal-payments.md) has the rules.
+[Equal payments](../docs/payment-files.md#equal-payments) has the rules.
 
 | Option | Against it |
 |---|---|

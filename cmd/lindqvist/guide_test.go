@@ -38,22 +38,38 @@ func runScript(t *testing.T, script string) string {
 	return text
 }
 
-// TestIntegrationGuide runs the guide's sh blocks in one shell. A text block is part of the output of
-// the sh block before it, with "..." for any text.
-func TestIntegrationGuide(t *testing.T) {
+func readGuide(name string) string { return string(must(os.ReadFile("../../docs/" + name))) }
+
+// splitGuide returns the text of a guide before and after heading.
+func splitGuide(t *testing.T, name, heading string) (before, after string) {
+	t.Helper()
+	before, after, hasHeading := strings.Cut(readGuide(name), "\n## "+heading+"\n")
+	if !hasHeading {
+		t.Fatalf("%s has no heading %q", name, heading)
+	}
+	return before, after
+}
+
+// TestGuides runs the sh blocks of the users' guides in one shell, in the order that getting-started.md states.
+// A text block is part of the output of the sh block before it, with "..." for any text.
+func TestGuides(t *testing.T) {
 	t.Parallel()
 	const separator = "end of block"
+	start, stop := splitGuide(t, "getting-started.md", "Stop the devnet")
+	security, _ := splitGuide(t, "security.md", "Keys in a hardware module") // hsm_test.go runs the rest.
 	var scripts []string
 	expectedOutputs := map[int]string{}
-	for _, block := range codeBlockPattern.FindAllStringSubmatch(string(must(os.ReadFile("../../docs/integration.md"))), -1) {
-		if block[1] == "sh" {
+	guides := start + readGuide("payments.md") + readGuide("funding.md") + readGuide("payment-files.md") + security + readGuide("audit.md") + stop
+	for _, block := range codeBlockPattern.FindAllStringSubmatch(guides, -1) {
+		switch block[1] {
+		case "sh":
 			scripts = append(scripts, block[2])
-		} else {
+		case "text":
 			expectedOutputs[len(scripts)-1] = block[2]
 		}
 	}
 	if len(expectedOutputs) == 0 {
-		t.Fatal("the guide has no text block")
+		t.Fatal("the guides have no text block")
 	}
 	outputs := strings.Split(runScript(t, strings.Join(scripts, "echo "+separator+"\n")), separator)
 	for index, expected := range expectedOutputs {

@@ -115,7 +115,7 @@ func TestMemberPaysAndGovernsWithKeysInSoftHSM(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*devnettest.Timeout)
 	defer cancel()
 	operators, _ := newOperators(t, readManual(t, "governance.md"))
-	o, hsmManual, paymentHSM, administrationHSM := operators[0], readManual(t, "hsm.md"), createSoftHSM(t), createSoftHSM(t)
+	o, hsmManual, paymentHSM, administrationHSM := operators[0], readManual(t, "security.md"), createSoftHSM(t), createSoftHSM(t)
 	paymentHSM.addKey(o, hsmManual, "payment", "01")
 	administrationHSM.addKey(o, hsmManual, "administration", "01")
 	o.runScript(0, `rm -r keys "$KEY" ./*.descriptor.json`)

@@ -32,7 +32,7 @@ func listHeadingFragments(prose string) (fragments []string) {
 func TestManualHasNoBrokenLinkOrUnlistedPage(t *testing.T) {
 	t.Parallel()
 	repository := os.DirFS("../..")
-	manualPages := must(fs.Glob(repository, "docs/*.md"))
+	manualPages := slices.Concat(must(fs.Glob(repository, "docs/*.md")), must(fs.Glob(repository, "docs/reference/*.md")))
 	isListed := map[string]bool{}
 	for _, page := range slices.Concat(must(fs.Glob(repository, "*.md")), manualPages, []string{"journal/README.md"}) {
 		for _, link := range relativeLinkPattern.FindAllStringSubmatch(readProse(repository, page), -1) {

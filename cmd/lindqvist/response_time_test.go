@@ -140,7 +140,7 @@ func (m *measuredLedger) fillAccount(b *testing.B, signerCount int) (account str
 	return account
 }
 
-// BenchmarkResponseTimes times each feature on a running devnet. docs/api.md has the method.
+// BenchmarkResponseTimes times each feature on a running devnet. docs/reference/response-times.md has the method.
 func BenchmarkResponseTimes(b *testing.B) {
 	if *measuredDevnet == "" {
 		b.Skip("it needs -devnet DIR")

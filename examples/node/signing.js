@@ -1,4 +1,4 @@
-// Encodes, encrypts and signs operations as docs/signing.md specifies, with the standard library only.
+// Encodes, encrypts and signs operations as docs/reference/signing.md specifies, with the standard library only.
 import { createCipheriv, createHash, createPublicKey, diffieHellman, generateKeyPairSync, hkdfSync, randomBytes, sign } from "node:crypto";
 
 /** @typedef {import("node:crypto").KeyObject} KeyObject */

@@ -61,7 +61,7 @@ func TestDetachedMemosMatchGoldenVectors(t *testing.T) {
 	vectors.RequireFile(t, "testdata/version4_memo_vectors.txt")
 }
 
-// The layout is that of docs/signing.md.
+// The layout is that of docs/reference/signing.md.
 func TestDetachableOperationHashCoversTheDescriptor(t *testing.T) {
 	transfer := newDetachableTransfer(1, 2, 3, 150)
 	fields := "2101" + "00000000000000000000000000000001" + "e807" + "03757364" + "02" + "03757364" + "ac02" + "555344"

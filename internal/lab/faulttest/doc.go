@@ -1,3 +1,3 @@
 // Package faulttest holds the tests that inject faults into real node processes and check what
-// clients see. docs/guarantees.md maps each promise to its tests.
+// clients see. docs/reference/tested-promises.md maps each promise to its tests.
 package faulttest

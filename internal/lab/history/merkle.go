@@ -16,7 +16,7 @@ func (t *MerkleTree) AppendEntry(operationHash [32]byte, outcome Outcome, leafSl
 	t.AppendLeafHash(HashLeaf(t.size, operationHash[:], outcome, leafSlot))
 }
 
-// HashLeaf computes a leaf hash as docs/api.md specifies it. A leafSlot of 0 is absent.
+// HashLeaf computes a leaf hash as docs/reference/api.md specifies it. A leafSlot of 0 is absent.
 func HashLeaf(position uint64, operationHash []byte, outcome Outcome, leafSlot uint64) [32]byte {
 	leaf := binary.BigEndian.AppendUint64(make([]byte, 1, 50), position)
 	leaf = append(append(leaf, operationHash...), byte(outcome))

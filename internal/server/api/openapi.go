@@ -1,11 +1,14 @@
 package api
 
 import (
+	_ "embed"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"net/http"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -22,6 +25,24 @@ const (
 )
 
 var pathParameterPattern = regexp.MustCompile(`\{(\w+)\}`)
+
+// descriptionText has one top-level Markdown section for the whole API, and one for each route that needs more than its summary.
+// The heading of a route's section is its id.
+//
+//go:embed openapi.md
+var descriptionText string
+
+const overviewHeading = "overview"
+
+// parseDescriptions maps each top-level heading of descriptionText to its section.
+func parseDescriptions() map[string]string {
+	descriptions := map[string]string{}
+	for _, section := range strings.Split("\n"+descriptionText, "\n# ")[1:] {
+		heading, body, _ := strings.Cut(section, "\n")
+		descriptions[heading] = strings.TrimSpace(body)
+	}
+	return descriptions
+}
 
 var problemHeaders = []headerField{
 	{"Retry-After", huma.TypeInteger, "The seconds after which to repeat a retryable request."},
@@ -54,11 +75,7 @@ func describeHeaders(fields []headerField) map[string]*huma.Header {
 func newOpenAPIConfig() huma.Config {
 	return huma.Config{Formats: huma.DefaultFormats, OpenAPI: &huma.OpenAPI{
 		OpenAPI: "3.1.0",
-		Info: &huma.Info{
-			Title:       "Lindqvist ledger API",
-			Version:     "1",
-			Description: "Amounts are decimal strings. Repeating a request never pays twice. An error never means that a payment failed.",
-		},
+		Info:    &huma.Info{Title: "Lindqvist ledger API", Version: "1"},
 		Components: &huma.Components{
 			Schemas:         huma.NewMapRegistry(schemaPrefix, getSchemaName),
 			SecuritySchemes: map[string]*huma.SecurityScheme{securitySchemeName: {Type: "http", Scheme: "bearer"}},
@@ -74,9 +91,17 @@ type StartEvent struct {
 
 // DescribeAPI returns the OpenAPI description.
 func DescribeAPI() ([]byte, error) {
-	document := newOpenAPIConfig().OpenAPI
+	document, descriptions := newOpenAPIConfig().OpenAPI, parseDescriptions()
+	document.Info.Description = descriptions[overviewHeading]
+	delete(descriptions, overviewHeading)
 	for _, route := range new(server).listRoutes() {
-		document.AddOperation(describeRoute(document.Components.Schemas, route))
+		operation := describeRoute(document.Components.Schemas, route)
+		operation.Description = descriptions[route.id]
+		delete(descriptions, route.id)
+		document.AddOperation(operation)
+	}
+	if len(descriptions) > 0 {
+		return nil, fmt.Errorf("the headings %q of openapi.md are not route IDs", slices.Sorted(maps.Keys(descriptions)))
 	}
 	received := map[string]*huma.Schema{}
 	// Responses may gain fields, which must not break generated clients. Requests stay strict.

@@ -30,7 +30,7 @@ const (
 	DefaultUsesDatagrams = true
 )
 
-// File is the content of a configuration file. node.toml.tmpl documents each key.
+// File is the content of a configuration file. node.toml.tmpl documents each key, also for docs/reference/configuration.md.
 type File struct {
 	Member         string    `toml:"member"`
 	GenesisFile    string    `toml:"genesis_file"`
@@ -141,11 +141,18 @@ var fileTemplate = template.Must(template.New(FileName).Funcs(template.FuncMap{
 	"isDefaultIDFilterLimit": func(limitMiB int) bool { return limitMiB<<20 == idindex.DefaultMaxFilterSizeBytes },
 }).Parse(templateText))
 
+// Encode returns f as TOML, with a comment before each key.
+func (f *File) Encode() ([]byte, error) {
+	var text bytes.Buffer
+	err := fileTemplate.Execute(&text, f)
+	return text.Bytes(), err
+}
+
 // Create writes f with its comments to path, which must not exist.
 func (f *File) Create(path string) error {
-	var text bytes.Buffer
-	if err := fileTemplate.Execute(&text, f); err != nil {
+	text, err := f.Encode()
+	if err != nil {
 		return err
 	}
-	return CreateFile(path, text.Bytes(), PublicMode)
+	return CreateFile(path, text, PublicMode)
 }

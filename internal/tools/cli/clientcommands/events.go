@@ -26,7 +26,7 @@ func newEventsCommand() *cobra.Command {
 	environment := newEnvironment(command)
 	var query client.EventQuery
 	command.Flags().StringVar(&query.Cursor, "cursor", "", "resume after the event with this `CURSOR`, or start now with \"latest\" (default: position 0)")
-	command.Flags().StringVar(&query.Member, "of", "", "print the events of member `NAME`, without its memos and expiries (default: the node's member)")
+	command.Flags().StringVar(&query.Member, "of", "", "print the events of member `NAME`, without its memos (default: the node's member)")
 	command.Flags().BoolVar(&query.IncludeTentative, "tentative", false, "also print tentative events and their reversals")
 	maxCount := command.Flags().Uint64("count", 0, "exit after `N` events")
 	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, _ []string) error {

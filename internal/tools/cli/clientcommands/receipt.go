@@ -61,7 +61,8 @@ func newVerifyCommand(environment *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify --genesis FILE RECEIPT",
 		Short: "Verify a receipt offline",
-		Long:  "Verify a receipt offline. The exit status is 0 only for a valid receipt whose status is final and whose fields have the values of --expect.",
+		Long: "Verify a receipt offline. The exit status is 0 only for a valid receipt whose status is final and whose fields have the values of --expect. " +
+			"With --expect, a type other than transfer, exchange, issue or redeem needs --expect type=TYPE, as does a redeem with an expected creditor or credit account.",
 		Example: "  lindqvist receipt verify --genesis genesis.json receipt.json \\\n" +
 			"    --expect id=8a562c67-ca16-48ba-b074-65581be6f011 --expect type=transfer \\\n" +
 			"    --expect creditor=member-001 --expect amount=12.50 --expect currency=USD",

@@ -29,8 +29,8 @@ func newTokenCommand() *cobra.Command {
 		&cobra.Command{Use: "list", Short: "List the named tokens", Args: cobra.NoArgs, RunE: e.withClient(e.listTokens)},
 		&cobra.Command{Use: "revoke NAME", Short: "Revoke a token on all of the member's nodes, and end its pending payments", Args: usage.RequireArguments(1), RunE: e.withClient(e.revokeToken)},
 		&cobra.Command{Use: "approvals", Short: "List the payments that exceeded an approval threshold", Args: cobra.NoArgs, RunE: e.withClient(e.listApprovals)},
-		&cobra.Command{Use: "approve APPROVAL_ID...", Short: "Let the requesting token repeat a payment", Args: cobra.MinimumNArgs(1), RunE: e.withClient(e.approvePayments)},
-		&cobra.Command{Use: "decline APPROVAL_ID...", Short: "Decline a payment or withdraw its approval, which cancels its ID", Args: cobra.MinimumNArgs(1), RunE: e.withClient(e.declinePayments)},
+		&cobra.Command{Use: "approve APPROVAL_ID...", Short: "Let the requesting token repeat a payment; stop at the first error", Args: cobra.MinimumNArgs(1), RunE: e.withClient(e.approvePayments)},
+		&cobra.Command{Use: "decline APPROVAL_ID...", Short: "Decline a payment or withdraw its approval, which cancels its ID; try every one despite errors", Args: cobra.MinimumNArgs(1), RunE: e.withClient(e.declinePayments)},
 	)
 	return command
 }
