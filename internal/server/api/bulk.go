@@ -46,7 +46,7 @@ func (f bulkFormat[T]) newHandler(s *submissionService, submit func(http.Respons
 }
 
 func (f bulkFormat[T]) readItems(s *submissionService, writer http.ResponseWriter, request *http.Request, bulk *bulkRequest) error {
-	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), service: s, ignoresFairShare: f.kind.IsDecision()}
+	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), service: s, hasDecisions: f.kind.IsDecision()}
 	defer body.permit.Release()
 	request.Body = body
 	builder := &transferBuilder{service: s, mayServeReleasedCommand: mayBeReleasedFileRequest(request)}

@@ -22,8 +22,8 @@ type scheduledBody struct {
 	permit     cpuscheduler.Permit
 	isAdmitted bool
 	err        error // Permanent.
-	// ignoresFairShare is set for decisions, which the outbox admits beyond it.
-	ignoresFairShare bool
+	// hasDecisions exempts the request from the fair share and from permitTimeout: a refused decision could lose its reservation.
+	hasDecisions bool
 }
 
 func (b *scheduledBody) Read(buffer []byte) (sizeBytes int, err error) {
@@ -46,15 +46,19 @@ func (b *scheduledBody) Read(buffer []byte) (sizeBytes int, err error) {
 }
 
 func (b *scheduledBody) acquirePermit() (err error) {
-	if b.isAdmitted {
-		b.permit, err = b.service.Scheduler.ReacquirePermit(b.ctx, cpuscheduler.APIWork)
-		if err != nil {
+	if b.isAdmitted || b.hasDecisions {
+		acquire := b.service.Scheduler.AcquirePermit
+		if b.isAdmitted {
+			acquire = b.service.Scheduler.ReacquirePermit
+		}
+		if b.permit, err = acquire(b.ctx, cpuscheduler.APIWork); err != nil {
 			return fmt.Errorf("%w: the request ended while it waited for CPU time", outbox.ErrOverloaded)
 		}
+		b.isAdmitted = true
 		return nil
 	}
 	// A refusal must not wait: unread bodies fill the HTTP/2 window, which moves the queue into the client.
-	if err := b.checkFairShare(); err != nil {
+	if err := b.service.Submissions.CheckFairShare(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, permitTimeout)
@@ -64,12 +68,5 @@ func (b *scheduledBody) acquirePermit() (err error) {
 		return fmt.Errorf("%w: the request got no CPU time within %s", outbox.ErrOverloaded, permitTimeout)
 	}
 	b.isAdmitted = true
-	return b.checkFairShare()
-}
-
-func (b *scheduledBody) checkFairShare() error {
-	if b.ignoresFairShare {
-		return nil
-	}
 	return b.service.Submissions.CheckFairShare()
 }

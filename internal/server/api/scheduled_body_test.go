@@ -22,3 +22,21 @@ func TestBulkRequestWithoutCPUTimeIsRefusedBeforeDecoding(t *testing.T) {
 		assertEqual(t, "status with a permit", http.StatusBadRequest, sendRequest(node, http.MethodPost, "/v1/transfers/bulk", malformedBody).status)
 	}
 }
+
+// A refused decision could lose its reservation to the timeout.
+func TestBulkDecisionsWaitForCPUTime(t *testing.T) {
+	t.Parallel()
+	node := apitest.NewLedger(t, 2).Nodes[0]
+	permit := must(node.Scheduler.AcquirePermit(t.Context(), cpuscheduler.PeerWork))
+	statuses := make(chan int, 2)
+	for _, name := range []string{"acceptances", "refusals"} {
+		go func() { statuses <- sendRequest(node, http.MethodPost, "/v1/"+name+"/bulk", `{"`+name+`":[}`).status }()
+	}
+	for range 2 { // These outlast the permit timeout of the decisions.
+		assertEqual(t, "status of transfers", http.StatusTooManyRequests, sendRequest(node, http.MethodPost, "/v1/transfers/bulk", `{"transfers":[}`).status)
+	}
+	permit.Release()
+	for range cap(statuses) {
+		assertEqual(t, "status of malformed decisions", http.StatusBadRequest, <-statuses)
+	}
+}
