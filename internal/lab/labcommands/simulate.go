@@ -26,6 +26,7 @@ const defaultSearchSeedCount, defaultLatencySeedCount = 1000, 3
 type simulationRuns struct {
 	firstSeed, seedCount uint64
 	protocolVersion      uint32
+	usesDatagrams        bool
 }
 
 // NewSimulateCommand returns the command that runs seeded scenarios in the simulator.
@@ -44,6 +45,7 @@ func NewSimulateCommand() *cobra.Command {
 	flags.Uint64Var(&runs.firstSeed, "seed", 0, "first seed")
 	flags.Uint64Var(&runs.seedCount, "seeds", 0, fmt.Sprintf("number of consecutive seeds (default %d for a search, %d for latency)", defaultSearchSeedCount, defaultLatencySeedCount))
 	flags.Uint32Var(&runs.protocolVersion, "protocol-version", 0, "protocol version in genesis (default: the latest for latency, and drawn from the seed for a search)")
+	flags.BoolVar(&runs.usesDatagrams, "datagrams", true, "model datagrams with parity on long paths; false models TCP")
 	latencyFlags.StringVar(&scenario.Network, "network", "", "`NAME` of the network: lan, wan or harsh (default: the scenario's)")
 	latencyFlags.StringSliceVar(&scenario.Behaviors, "behaviors", nil, "`NAMES` of the Byzantine nodes' behaviors (default: the scenario's)")
 	latencyFlags.IntVar(&scenario.MemberCount, "nodes", 100, "number of nodes")
@@ -52,7 +54,6 @@ func NewSimulateCommand() *cobra.Command {
 	latencyFlags.IntVar(&scenario.TransfersPerSecond, "rate", 8000, "transfers per second that the block sizes correspond to")
 	latencyFlags.IntVar(&scenario.LateMessagesPerMille, "late-per-mille", 0, "messages in 1,000 that wait for a TCP retransmission")
 	latencyFlags.Float64Var(&scenario.LossPercent, "loss-percent", 0, "packet loss between regions")
-	usesDatagrams := latencyFlags.Bool("datagrams", true, "model datagrams with parity on long paths; false models TCP")
 	latencyFlags.Float64Var(&scenario.LinkMbit, "link-mbit", 1000, "the rate of each node's link per direction, in Mbit/s")
 	latencyFlags.Float64Var(&scenario.PlainLinkMbit, "plain-link-mbit", 0, "that rate for the nodes that neither produce nor sign (default: --link-mbit)")
 	latencyFlags.DurationVar(&scenario.ExecutionTimePerByte, "execution-time", simulator.MeasuredExecutionTimePerByte,
@@ -74,7 +75,6 @@ func NewSimulateCommand() *cobra.Command {
 			runs.seedCount = cmp.Or(runs.seedCount, defaultSearchSeedCount)
 			return runs.searchFaults(command, newConfig)
 		}
-		scenario.IsTCPOnly = !*usesDatagrams
 		scenario.SignerCount = cmp.Or(scenario.SignerCount, min(scenario.MemberCount, 100))
 		scenario.ProducerCount = cmp.Or(scenario.ProducerCount, min(scenario.SignerCount, 50))
 		runs.seedCount = cmp.Or(runs.seedCount, defaultLatencySeedCount)
@@ -89,7 +89,7 @@ func (r simulationRuns) runSeeds(command *cobra.Command, newConfig func(uint64) 
 	var runCount, failureCount int
 	simulator.RunSeeds(command.Context(), r.firstSeed, r.seedCount, func(seed uint64) simulator.Config {
 		config := newConfig(seed)
-		config.ProtocolVersion = cmp.Or(r.protocolVersion, config.ProtocolVersion)
+		config.ProtocolVersion, config.IsTCPOnly = cmp.Or(r.protocolVersion, config.ProtocolVersion), !r.usesDatagrams
 		return config
 	}, func(seed uint64, result simulator.Result, err error) {
 		runCount++
