@@ -188,7 +188,7 @@ func (c *campaign) driveRun(ctx context.Context, command *cobra.Command, run cam
 	path := filepath.Join(c.outputDirectory, run.name)
 	if run.plan.IsPromiseCheck() {
 		var verdicts bytes.Buffer
-		err := checkPromises(ctx, run.plan, io.MultiWriter(&verdicts, command.OutOrStdout()), command.ErrOrStderr())
+		err := checkPromises(ctx, run.plan, defaultExampleCount, io.MultiWriter(&verdicts, command.OutOrStdout()), command.ErrOrStderr())
 		return errors.Join(err, os.WriteFile(path+".txt", verdicts.Bytes(), config.PrivateMode))
 	}
 	report, err := bench.Run(ctx, run.plan, command.ErrOrStderr())

@@ -12,7 +12,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
-const maxExampleCount = 5
+// maxExampleCount limits the memory of the violations that a verdict describes.
+const maxExampleCount = 10_000
 
 // Verdict is the result for one promise. A CheckCount of 0 means that the run did not exercise it.
 type Verdict struct {
@@ -47,7 +48,7 @@ var promises = []promise{
 	{"balances", "Balances and statements are those of their checkpoint", (*checker).checkBalances},
 	{"events", "Final events arrive in order, once and without gaps, across nodes", (*checker).checkEvents},
 	{"cursors", "A cursor that could hide events is refused, and latest yields one to resume from", (*checker).checkCursors},
-	{"history", "After a lost disk, a node serves all events, memos and statements of its member", (*checker).checkHistories},
+	{"history", "After a lost disk or pruning, a node serves all events, memos and statements of its member", (*checker).checkHistories},
 	{"receipts", "Receipts and consistency proofs verify offline", (*checker).checkProofs},
 	{"memos", "Only the debtor's and the creditor's nodes show a memo, unchanged", (*checker).checkMemos},
 	{"errors", "Errors are well-formed, invalid input is refused, and no node exits", (*checker).checkErrors},

@@ -70,10 +70,27 @@ func (c *checker) checkHistories() {
 		c.checkStream(c.getMemberName(node), &received.stream)
 		received.visitStates(c.checkMemo)
 	}
-	for _, item := range c.problems {
-		if item.Code == client.CodeHistoryPruned || item.Code == client.CodeOutcomeUnknown {
-			c.assertTrue(c.schedules[item.node].losesDisk(c.loadStart, item.receivedAt), item.origin, "the node has lost no disk, but responded: %v", &item.Problem)
+	for index := range c.problems {
+		c.checkMissingHistory(c.problems[index].origin, &c.problems[index].Problem)
+	}
+	for index := range c.responses { // These include the problems of single items, which c.problems lacks.
+		item := &c.responses[index]
+		if item.problem == nil {
+			continue
 		}
+		c.checkMissingHistory(item.origin, item.problem)
+		if position := item.problem.Position; position != nil && item.hasCode(client.CodeHistoryPruned) && item.problem.Field == "" {
+			outcome := c.findOutcome(item.request.id)
+			c.assertTrue(outcome != nil && outcome.position == int64(*position), item.origin, "the 410 for %v states position %d, but the ledger has %v", state{content: item.request}, *position, outcome)
+		}
+	}
+}
+
+// checkMissingHistory requires a cause if problem says that the node of source lacks history.
+func (c *checker) checkMissingHistory(source *origin, problem *client.Problem) {
+	if problem.Code == client.CodeHistoryPruned || problem.Code == client.CodeOutcomeUnknown {
+		c.assertTrue(c.schedules[source.node].losesDisk(c.loadStart, source.receivedAt) || c.isBeyondRetention(source, problem),
+			source, "the node has lost no disk, but responded to %s: %v", source.path, problem)
 	}
 }
 

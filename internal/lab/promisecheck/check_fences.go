@@ -66,7 +66,7 @@ func (c *checker) checkFence(token tokenReport, payment *response) {
 	}
 }
 
-// checkCutoffs requires that nothing that a node acknowledged before the revocation of a payment key pays after it.
+// checkCutoffs requires that no attempt that a node acknowledged before the revocation of a payment key pays after it.
 func (c *checker) checkCutoffs() {
 	for index := range c.responses {
 		sent := &c.responses[index]
@@ -76,7 +76,8 @@ func (c *checker) checkCutoffs() {
 		}
 		// The chain block of the revocation still executes under the old key.
 		if item := c.entriesByID[sent.request.id]; sent.receivedAt.Add(clockError).Before(time.UnixMilli(revocation.executedAtMs)) {
-			c.assertTrue(!item.isPaidFrom(revocation.position) || item.executedAtMs == revocation.executedAtMs, sent.origin, "%v follows the revocation %v", item, revocation)
+			c.assertTrue(!item.isPaidFrom(revocation.position) || item.executedAtMs == revocation.executedAtMs || c.isLaterAttempt(item, sent),
+				sent.origin, "%v follows the revocation %v", item, revocation)
 		}
 	}
 }

@@ -111,7 +111,7 @@ func (c *checker) checkIDs() {
 		}
 		outcomes[key] = cmp.Or(outcomes[key], item)
 		c.assertTrue(outcomes[key] == item, nil, "%v is a second outcome of the ID of %v", item, outcomes[key])
-		c.assertTrue(c.isWrittenByNode(item) || (!item.isExpiryMarker && c.wasSent(item.content)), nil, "%v was never sent, or always refused", item)
+		c.assertTrue(c.isWrittenByNode(item) || (!item.isExpiryMarker && c.wasSent(item.content)) || c.isExpiryOfOutdatedBatch(item), nil, "%v was never sent, or always refused", item)
 	}
 	for _, responses := range c.responsesByID {
 		for _, item := range responses {
@@ -126,7 +126,7 @@ func (c *checker) checkIDs() {
 					return other.request != item.request && other.request.getKind() != kindCancellation
 				}),
 					item.origin, "ID %s has a conflict, but was sent with one content only: %s", item.request.id, item.problem.Detail)
-			case !item.isLookup && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded) && !c.isBeforeProvenEpoch(item):
+			case !item.isLookup && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded) && !c.isBeforeProvenEpoch(item) && !isUndecodedBulkRequest(item):
 				c.assertTrue(!slices.ContainsFunc(responses, func(earlier *response) bool {
 					return earlier.state.hasFinalPosition() && earlier.state.content == item.request && c.isRememberedBy(earlier.origin, item.origin)
 				}), item.origin, "a repeat of the final transfer %s was refused: %s", item.request.id, item.problem.Detail)

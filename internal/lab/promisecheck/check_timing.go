@@ -7,7 +7,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
-// The limits of docs/guarantees.md and docs/configuration.md.
+// The limits of docs/guarantees.md and docs/reference/configuration.md.
 const (
 	maxCurrentAge = 12 * time.Second
 	maxPause      = 5 * time.Second

@@ -1,16 +1,20 @@
 package promisecheck
 
 import (
+	"cmp"
 	"fmt"
+	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
 // Each function here is a documented exception to a rule, and requires evidence of its cause in the record.
 
-// isBeforeProvenEpoch reports whether refusal is that of a node which has not reached its last proven epoch (docs/api.md,
+// isBeforeProvenEpoch reports whether refusal is that of a node which has not reached its last proven epoch (docs/reference/api.md,
 // Node states). Some node must have reported that epoch, and this one must not have before the request.
 func (c *checker) isBeforeProvenEpoch(refusal *response) bool {
 	var ownEpoch, provenEpoch uint32
@@ -23,4 +27,51 @@ func (c *checker) isBeforeProvenEpoch(refusal *response) bool {
 		return isProvenEpoch(item) && c.isRememberedBy(item.origin, refusal.origin)
 	})
 	return refusal.hasCode(client.CodeSyncing) && refusal.problem.IsRetryable && ownEpoch < provenEpoch && !wasReached && slices.ContainsFunc(c.checkpoints, isProvenEpoch)
+}
+
+// isUndecodedBulkRequest reports whether a saturated node refused a bulk request before it read the IDs (docs/submission.md, Overload).
+// The record has no other evidence of that than the node's message.
+func isUndecodedBulkRequest(refusal *response) bool {
+	path, _, _ := strings.Cut(refusal.path, "?")
+	isBulk := strings.HasSuffix(path, "/bulk") || strings.HasSuffix(path, "/concurrent")
+	isSaturated := strings.Contains(refusal.problem.Detail, "CPU time") || strings.Contains(refusal.problem.Detail, "exceeds its fair share")
+	return isBulk && isSaturated && refusal.hasCode(client.CodeOverloaded) && refusal.problem.IsRetryable
+}
+
+// isBeyondRetention reports whether the retention period explains problem (docs/snapshots.md, Requests for history that the node
+// lacks): the request needs an older entry, and is no look-up of one of the own member's entries.
+func (c *checker) isBeyondRetention(source *origin, problem *client.Problem) bool {
+	position, isFound := findRequestedPosition(source.path)
+	if problem.Position != nil {
+		position, isFound = *problem.Position, true
+	}
+	if c.retention == 0 || problem.Code != client.CodeHistoryPruned || !isFound || position >= uint64(len(c.ledger)) {
+		return false
+	}
+	item := &c.ledger[position]
+	isOwn := item.getDebtor() == c.getMemberName(source.node) || (item.involvesMember(c.getMemberName(source.node)) && item.status != client.StatusExpired)
+	return (problem.Position == nil || !isOwn) && time.UnixMilli(item.executedAtMs).Add(c.retention).Before(source.receivedAt.Add(clockError))
+}
+
+// findRequestedPosition returns the first position that the request for a ledger page or a consistency proof needs.
+func findRequestedPosition(path string) (_ uint64, isFound bool) {
+	_, rawQuery, _ := strings.Cut(path, "?")
+	query, _ := url.ParseQuery(rawQuery) // An invalid query has no position.
+	position, err := strconv.ParseUint(cmp.Or(query.Get("from"), query.Get("old_size")), 10, 64)
+	if query.Has("old_size") {
+		position--
+	}
+	return position, err == nil
+}
+
+// isLaterAttempt reports whether item is another attempt than the one that earlier acknowledged, and one that a node
+// can have admitted only under the new payment key. The expiry identifies an attempt, since a repeat never changes it.
+func (c *checker) isLaterAttempt(item *entry, earlier *response) bool {
+	_, rotation := c.findKeylessRange(c.memberIndexes[item.getDebtor()])
+	return item.expiresAtMs != earlier.state.expiresAtMs && slices.ContainsFunc(c.responsesByID[item.id], func(later *response) bool {
+		hasExpiry := later.requestedExpiryMs == item.expiresAtMs ||
+			(later.requestedExpiryMs == 0 && item.expiresAtMs-c.defaultLifetimeMs >= rotation.executedAtMs)
+		return !later.isLookup && !later.isRefused() && !later.hasRetiringKey && later.request == item.content && hasExpiry &&
+			later.receivedAt.Add(clockError).After(time.UnixMilli(rotation.executedAtMs))
+	})
 }

@@ -2,6 +2,7 @@ package promisecheck
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,4 +79,103 @@ func TestOutdatedSignatureNeedsAnExpiredBatchUnderAChangedKey(t *testing.T) {
 		r.responses = append(r.responses, sent)
 		require.Equal(t, name == "explained", newChecker(r).hasOutdatedBatch(&lookup), name)
 	}
+}
+
+func TestFinalRepeatMayBeRefusedOnlyInAnUndecodedBulkRequest(t *testing.T) {
+	requireNarrowExemption(t, (*checker).checkIDs, func() *record {
+		r := newCorrectRecord()
+		repeat := appendRepeat(r, paidResponse)
+		repeat.path, repeat.state = "/v1/transfers/bulk"+waitQuery, state{}
+		repeat.problem = &client.Problem{Code: client.CodeOverloaded, IsRetryable: true, Detail: "the request got no CPU time within 2s"}
+		return r
+	}, map[string]func(*record){
+		"not retryable":  func(r *record) { getLastResponse(r).problem.IsRetryable = false },
+		"another code":   func(r *record) { getLastResponse(r).problem.Code = client.CodeStalled },
+		"another cause":  func(r *record) { getLastResponse(r).problem.Detail = "its member has used up its byte quota" },
+		"single request": func(r *record) { getLastResponse(r).path = "/v1/transfers" },
+		"signed batch":   func(r *record) { getLastResponse(r).path = "/v1/batches" },
+		"executed":       func(r *record) { r.responses[paidResponse] = *getLastResponse(r) },
+	})
+}
+
+func TestRetentionExcusesOnlyOldEntriesOfOtherMembers(t *testing.T) {
+	const debtorNode, creditorNode, otherNode = 0, 1, 2
+	newRecord := func() *record {
+		r := newCorrectRecord()
+		r.retention = time.Minute
+		problem := &client.Problem{Code: client.CodeHistoryPruned, Position: new(uint64(0))}
+		r.responses = append(r.responses, response{origin: newOrigin(otherNode, 62), request: r.ledger[0].content, isLookup: true, problem: problem})
+		r.problems[0].Problem, r.problems[0].origin = client.Problem{Code: client.CodeHistoryPruned}, newOrigin(debtorNode, 62)
+		r.problems[0].path = "/v1/ledger?from=1&limit=50"
+		return r
+	}
+	requireNarrowExemption(t, (*checker).checkHistories, newRecord, map[string]func(*record){
+		"no retention":           func(r *record) { r.retention = 0 },
+		"within the retention":   func(r *record) { getLastResponse(r).origin = newOrigin(otherNode, 59) },
+		"own debit":              func(r *record) { getLastResponse(r).node = debtorNode },
+		"own credit":             func(r *record) { getLastResponse(r).node = creditorNode },
+		"position of another ID": func(r *record) { *getLastResponse(r).problem.Position = 1 },
+		"no position":            func(r *record) { getLastResponse(r).problem.Position = nil },
+		"unknown outcome":        func(r *record) { getLastResponse(r).problem.Code = client.CodeOutcomeUnknown },
+		"recent page":            func(r *record) { r.problems[0].path = "/v1/ledger?from=2&limit=50" },
+		"own statement":          func(r *record) { r.problems[0].path = "/v1/accounts/member-000/a/statement?cursor=0" },
+	})
+}
+
+// newKeyChangeRecord returns the record of newFenceRecord in which the last transfer has the only submission, a batch under the revoked key at node 1.
+func newKeyChangeRecord() *record {
+	r := newFenceRecord()
+	r.defaultLifetimeMs, r.responses = time.Minute.Milliseconds(), r.responses[1:]
+	sent := &r.responses[0]
+	sent.origin, sent.requestedExpiryMs = newOrigin(1, 3), getTime(28).UnixMilli()
+	sent.hasRetiringKey, sent.state.expiresAtMs = true, sent.requestedExpiryMs
+	return r
+}
+
+func TestOnlyALaterAttemptMayPayAfterACutoff(t *testing.T) {
+	requireNarrowExemption(t, (*checker).checkCutoffs, func() *record {
+		r := newKeyChangeRecord()
+		paid := &r.ledger[cutOffPosition]
+		paid.status, paid.reason, paid.expiresAtMs = client.StatusFinal, "", getTime(26+60).UnixMilli()
+		r.responses = append(r.responses, response{origin: newOrigin(0, 26), request: paid.content, state: paid.state})
+		return r
+	}, map[string]func(*record){
+		"no later submission": func(r *record) { getLastResponse(r).isLookup = true },
+		"refused":             func(r *record) { replaceWithProblem(getLastResponse(r), client.CodeStalled) },
+		"under the old key":   func(r *record) { getLastResponse(r).hasRetiringKey = true },
+		"before the new key":  func(r *record) { getLastResponse(r).origin = newOrigin(0, 21) },
+		"another content":     func(r *record) { getLastResponse(r).request.amount++ },
+		"another expiry":      func(r *record) { getLastResponse(r).requestedExpiryMs = 1 },
+		"admitted earlier":    func(r *record) { r.ledger[cutOffPosition].expiresAtMs = getTime(24 + 60).UnixMilli() },
+		"the acknowledged attempt": func(r *record) {
+			expiresAtMs := r.responses[0].requestedExpiryMs
+			r.ledger[cutOffPosition].expiresAtMs, getLastResponse(r).requestedExpiryMs = expiresAtMs, expiresAtMs
+		},
+	})
+}
+
+func TestOutdatedSignatureAllowsOnlyTheExpiryOfABatchFromBeforeTheKeyChange(t *testing.T) {
+	checkLastEntry := func(c *checker) {
+		c.assertTrue(c.isExpiryOfOutdatedBatch(&c.ledger[cutOffPosition]), nil, "the entry has no submission")
+	}
+	newRecord := func() *record {
+		r := newKeyChangeRecord()
+		replaceWithProblem(&r.responses[0], client.CodeOutdatedSignature)
+		expired := &r.ledger[cutOffPosition]
+		expired.status, expired.expiresAtMs = client.StatusExpired, r.responses[0].requestedExpiryMs
+		return r
+	}
+	requireNarrowExemption(t, checkLastEntry, newRecord, map[string]func(*record){
+		"paid":            func(r *record) { r.ledger[cutOffPosition].status = client.StatusFinal },
+		"another expiry":  func(r *record) { r.ledger[cutOffPosition].expiresAtMs++ },
+		"another content": func(r *record) { r.ledger[cutOffPosition].amount++ },
+		"another refusal": func(r *record) { r.responses[0].problem.Code = client.CodeKeyNotAuthorized },
+		"look-up":         func(r *record) { r.responses[0].isLookup = true },
+		"after the revocation": func(r *record) {
+			r.checkpoints = []checkpointReport{{newOrigin(1, 2), client.Checkpoint{LedgerSize: cutOffPosition - 1}}}
+		},
+	})
+	refused := newRecord()
+	refused.responses[0].problem.Code = client.CodeKeyNotAuthorized
+	require.Equal(t, countViolations(refused, (*checker).checkIDs)-1, countViolations(newRecord(), (*checker).checkIDs))
 }

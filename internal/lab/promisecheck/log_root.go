@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/lab/history"
 )
 
-// convertEntry computes the leaf hash as docs/api.md specifies it. The outcome byte must agree with
+// convertEntry computes the leaf hash as docs/reference/api.md specifies it. The outcome byte must agree with
 // the status, so that the root also certifies the status.
 func convertEntry(source *client.Entry) entry {
 	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == kindExpiryMarker}

@@ -59,7 +59,7 @@ func (c content) movesMoney() bool {
 	return c.isTransfer() || c.isDecision() || c.getKind() == kindReturn
 }
 
-// buildLinked returns the operation of kind for the transfer c, as docs/api.md says that a node describes it.
+// buildLinked returns the operation of kind for the transfer c, as docs/reference/api.md says that a node describes it.
 func (c content) buildLinked(kind string, id uuid.UUID) content {
 	linked := content{id, c.credit, c.debit, c.amount, unique.Make(details{kind: kind, originalDebtor: c.getDebtor(), originalID: c.id})}
 	switch kind {

@@ -1,6 +1,7 @@
 package promisecheck
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -22,6 +23,17 @@ func (c *checker) hasOutdatedBatch(item *response) bool {
 		return false
 	}
 	return isOutdated(item) || (c.getMember(item.node) != member && slices.ContainsFunc(c.responsesByID[item.request.id], isOutdated))
+}
+
+// isExpiryOfOutdatedBatch reports whether item is the expiry of a batch that a node may have accepted before it had the change
+// of the key. A request that still waits at that change gets client.CodeOutdatedSignature, like one that is refused afterwards.
+func (c *checker) isExpiryOfOutdatedBatch(item *entry) bool {
+	_, rotation := c.findKeylessRange(c.memberIndexes[item.getDebtor()])
+	keyChange := cmp.Or(c.keyRevocations[item.getDebtor()], rotation)
+	return item.status == client.StatusExpired && keyChange != nil && slices.ContainsFunc(c.responsesByID[item.id], func(sent *response) bool {
+		return !sent.isLookup && sent.request == item.content && sent.requestedExpiryMs == item.expiresAtMs &&
+			sent.hasCode(client.CodeOutdatedSignature) && sent.hasRetiringKey && c.getKnownSize(sent.origin) <= keyChange.position
+	})
 }
 
 // collectOutdatedIDs returns the IDs of unresolved for which the acknowledging node has responded with client.CodeOutdatedSignature.

@@ -52,7 +52,7 @@ func (r *recorder) probeCursor(ctx context.Context, node int, random *rand.Rand)
 	appendRecord(r, &r.cursors, probe)
 }
 
-// readFinalState reads every account, and the member's whole history from each node that has lost a disk.
+// readFinalState reads every account, and the member's whole history from each node that has lost a disk or prunes.
 func (r *recorder) readFinalState(ctx context.Context, deadline time.Time) {
 	var readers sync.WaitGroup
 	schedules := buildSchedules(&r.record)
@@ -62,7 +62,7 @@ func (r *recorder) readFinalState(ctx context.Context, deadline time.Time) {
 			continue
 		}
 		runningNodes = append(runningNodes, node)
-		if len(schedules[node].diskLosses) > 0 {
+		if len(schedules[node].diskLosses) > 0 || r.retention > 0 {
 			replay := &historyReport{}
 			r.histories[node] = replay
 			readers.Go(func() { r.readHistory(ctx, node, replay, deadline) })

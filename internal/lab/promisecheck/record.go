@@ -71,6 +71,8 @@ func (s state) hasFinalPosition() bool {
 type origin struct {
 	node               int
 	sentAt, receivedAt time.Time
+	// path includes the query. It is empty for an event stream.
+	path string
 	// hasRetiringKey is set if the client signed with a key that the schedule revokes or replaces.
 	hasRetiringKey bool
 	// secret is that of a named token, or empty.
@@ -185,7 +187,9 @@ type record struct {
 	loadStart, loadEnd time.Time
 	refusesInStall     bool
 	defaultLifetimeMs  int64
-	faults             []labnet.Fault
+	// retention is every node's history.retention, or 0 if no node prunes.
+	retention time.Duration
+	faults    []labnet.Fault
 	// nodeCount includes the secondary nodes, whose index is memberCount plus that of their member.
 	nodeCount, memberCount, signerCount int
 	honestNodes, honestMembers          []int

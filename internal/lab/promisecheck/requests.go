@@ -77,7 +77,7 @@ func (r *recorder) sendRequest(ctx context.Context, node int, path string, body,
 func (r *recorder) executeRequest(ctx context.Context, node int, sent apiRequest, result any) (*origin, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	source := &origin{node: node, sentAt: time.Now()}
+	source := &origin{node: node, sentAt: time.Now(), path: sent.path}
 	var document []byte
 	response, err := r.openRequest(ctx, node, sent)
 	if err == nil {

@@ -84,6 +84,34 @@ func TestAttemptOfAReplacedKeyExpiresOnceTheNodeHasTheNewKey(t *testing.T) {
 	})
 }
 
+// A waiting request can thus get ErrOutdatedSignature as its only response, although its ID gets an entry.
+func TestDebtorRecordsTheExpiryOfABatchThatItReceivedBeforeTheRevocation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		debtor, relay := newFixture(t), newFixture(t, func(config *Config) { config.Self, config.PaymentSigner = 1, nil })
+		transfer, signer := newTransfer(1, 5, relay.getExpiryMs(1)), protocoltest.GetSigner(0, "rotated payment")
+		results := relay.submitSigned(transfer)
+		batch := receiveValue(t, relay.sent)
+		time.Sleep(2 * relay.config.Network.GetSlotDuration())
+		debtor.commitBatches(1)
+		require.Equal(t, 1, debtor.countAdopted(batch))
+		relay.commitBatches(2)
+		for _, key := range []protocol.PublicKey{{}, signer.GetPublicKey()} {
+			debtor.commitPaymentKey(key)
+			relay.commitPaymentKey(key)
+		}
+		requireResults(t, relay.waitForResults(results), outbox.ErrOutdatedSignature)
+
+		debtor.config.PaymentSigner = signer
+		debtor.restartAfterPowerLoss()
+		expiry := debtor.receiveExpiry()
+		for expiry.Key != signer.GetPublicKey() {
+			expiry = debtor.receiveExpiry()
+		}
+		relay.commitBatches(1, expiry)
+		requireResults(t, relay.lookUpOperation(transfer), outbox.StatusExpired)
+	})
+}
+
 func TestBatchUnderTheNewKeyReplacesAPendingOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transfer := newTransfer(1, 5, time.Now().Add(time.Minute).UnixMilli())
