@@ -45,6 +45,24 @@ A successor's successor and the successor of a 0.3.0 ledger refused their old ID
 
 ## Equal payments
 
-The independent test paid an old file again under a new reference, and with the command of 0.1.0. Carrying the fingerprints over would need the old memo keys and index.
-Instead the node treats the old ledger like a missing memo key: while an old payment could count, a checked transfer needs the statement that equal payments are allowed.
-That costs each file a flag for up to 14 days. The rule that an equal `MsgId` counts at any age does not reach the old ledger.
+The independent test paid an old file again under a new reference, and with the command of 0.1.0. The first fix treated the old ledger like a missing memo key: for 5 or 14 days, every
+checked transfer needed the statement that equal payments are allowed. That was too strict, since the flag turns off every check, and too weak. On one ledger, two rules have no age limit:
+an equal `MsgId`, and a row without an ID whose latest equal payment precedes version 4. Both ended with those days. Manifests and references were safe, because their IDs are old IDs.
+
+| Option | Against it |
+|---|---|
+| Refuse a message whose `CreDtTm` precedes the successor | A resent message often has a new one. |
+| The closing records each transfer's creditor, amount and currency | It needs no member's help. But without an age limit, nearly every large file would need the flag for ever. |
+| The closing carries the fingerprints, and the node keeps the old memo keys | A fingerprint lacks the `MsgId`, and a payment of version 3 has none. |
+| The audit decrypts the export | An export has only the descriptors of detached memos. |
+| Each member lists its transfers at its old node | Built first, and failed on real processes: the procedure restarts the signers in a stall, and such a node serves no listing. The manual had promised that it does. |
+| **The export names the member's transfers, and its old node looks them up** | Chosen. It fails unless the node describes every paid one, so it needs no check of gaps or of the node's ledger size. |
+
+`audit export-payments` writes digests of the contents, with and without the `MsgId`, in the format of the ID files. The node's search for equal payments continues in that file.
+An old transfer counts like one before version 4: it has no origin, so it also refuses a row that states a new ID, and its time is the successor's start. A transfer with an unreadable memo equals every content.
+Only a row that is equal needs the flag now. Genesis cannot bind the file, because only its member can compute it. Its name holds the member, the closing's log root and its own hash.
+
+Without the file, a node responds with 503 to each row that an old payment could refuse at any age, as it does while its history has a gap. So a member that has lost its old history needs the flag for good.
+One case is weaker than on the old ledger: the content of a *cancelled* row is not recorded, only that of its retry.
+
+The tests are in `internal/server/duplicatecheck/predecessors_test.go`. With the earlier rule, an old `MsgId` passed after 14 days.

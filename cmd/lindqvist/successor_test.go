@@ -21,6 +21,15 @@ import (
 const successorPayroll = `printf 'debit_account,creditor,credit_account,amount,currency\nusd,member-003,usd,7,USD\n' > payroll.csv
 lindqvist transfer --file payroll.csv --reference payroll-1`
 
+const successorMessage = `cat > message.xml <<END
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+<GrpHdr><MsgId>$MESSAGE_ID</MsgId><CreDtTm>2020-01-26T08:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
+<CdtTrfTxInf><PmtId><EndToEndId>E-$MESSAGE_ID</EndToEndId></PmtId><IntrBkSttlmAmt Ccy="USD">2.00</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Ada</Nm></Dbtr>
+<DbtrAgt><FinInstnId><ClrSysMmbId><MmbId>member-000</MmbId></ClrSysMmbId></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><ClrSysMmbId><MmbId>member-001</MmbId></ClrSysMmbId></FinInstnId></CdtrAgt><Cdtr><Nm>Bo</Nm></Cdtr></CdtTrfTxInf>
+</FIToFICstmrCdtTrf></Document>
+END
+lindqvist transfer --file message.xml --reference "$REFERENCE" --timeout 30s`
+
 const successorReturnMessage = `cat > return.xml <<END
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.004.001.10"><PmtRtr>
 <GrpHdr><MsgId>M-1</MsgId><CreDtTm>2020-01-26T08:00:00Z</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>
@@ -34,6 +43,9 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	m, successorManual := readManual(t, "governance.md"), readManual(t, "successor.md")
+	keygenBlock := m.findBlock("keygen --member") // A pacs.008 names its agents by clearing ID.
+	delete(m.hasRun, keygenBlock)
+	m.hasRun[strings.Replace(keygenBlock, `"$MEMBER"`, `"$MEMBER" --clearing-id "$MEMBER"`, 1)] = true
 	old, spareAddress := newOperators(t, m)
 	foundLedger(t, old, func(file io.Writer) error {
 		_, err := io.WriteString(file, "member,account,currency,balance\nmember-000,usd,USD,100\nmember-001,usd,USD,0\nmember-002,usd,USD,0\nmember-003,usd,USD,0\n")
@@ -52,6 +64,10 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	old[0].runScript(0, "lindqvist account open second --currency USD --id "+datedAheadID.String())
 	old[2].runScript(0, "lindqvist account policy usd --incoming require_acceptance")
 	old[0].runScript(0, successorPayroll)
+	sendMessage := func(o *operator, expectedCode int, messageID, reference string) string {
+		return o.runScript(expectedCode, successorMessage, "MESSAGE_ID="+messageID, "REFERENCE="+reference)
+	}
+	sendMessage(old[0], 0, "M-1", "first")
 	_, err := old[0].client.SubmitTransfer(t.Context(), reserved, client.Options{})
 	require.NoError(t, err)
 	devnettest.WaitUntil(t, "the transfer is reserved", func() bool {
@@ -79,9 +95,6 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 
 	var founders []*operator
 	for index, previous := range old[:4] {
-		if index < 3 {
-			previous.process.Stop(t, os.Interrupt)
-		}
 		o := &operator{manual: m, Node: previous.Node, directory: t.TempDir(), address: previous.address, keyPath: filepath.Join(t.TempDir(), "administration.key")}
 		if index == 3 {
 			o.Member, o.address = "newcomer", spareAddress
@@ -96,6 +109,14 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	startTime := "START_TIME=" + time.Now().Format(time.RFC3339)
 	for _, o := range founders {
 		o.runScript(0, successorManual.findBlock("audit --genesis"), "OLD_DIRECTORY="+old[0].directory)
+		if o == founders[0] {
+			devnettest.RequireText(t, old[0].runScript(0, "lindqvist audit export-payments ledger.export --closing-dir "+filepath.Join(o.directory, "closing")), "4 transfers, of which 0")
+		}
+	}
+	for _, o := range old[:3] {
+		o.process.Stop(t, os.Interrupt)
+	}
+	for _, o := range founders {
 		o.runScript(0, successorManual.findBlock("genesis --name"), startTime)
 		require.Equal(t, founders[0].runBlock("genesis show"), o.runBlock("genesis show"))
 		o.runBlock("init --api-listen-address")
@@ -123,9 +144,11 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	for _, script := range []string{successorPayroll, "lindqvist transfer cancel " + paid.ID, "lindqvist transfer show " + paid.ID, "lindqvist transfer find " + paid.ID} {
 		devnettest.RequireText(t, debtor.runScript(0, "! ("+script+")"), "of the preceding ledger")
 	}
-	devnettest.RequireText(t, debtor.runScript(0, "sed s/member-003/member-002/ payroll.csv > new.csv; ! lindqvist transfer --file new.csv --reference new --timeout 10s"), "allow equal payments")
-	debtor.runScript(0, "lindqvist transfer --file new.csv --reference new --allow-equal-payments")
+	devnettest.RequireText(t, sendMessage(debtor, 1, "M-1", "second"), "of the preceding ledger", "allow equal payments")
+	sendMessage(debtor, 0, "M-2", "third")
+	debtor.runScript(0, "sed s/member-003/member-002/ payroll.csv > new.csv; lindqvist transfer --file new.csv --reference new")
 	creditor.waitUntilReady()
+	devnettest.RequireText(t, creditor.runScript(0, "! ("+strings.Replace(successorPayroll, "member-003", "member-002", 1)+" --timeout 10s)"), "audit export-payments")
 	devnettest.RequireText(t, creditor.runScript(1, oldReturn), client.CodeIDOfPredecessor)
 	devnettest.RequireText(t, creditor.runScript(1, "lindqvist transfer show member-000/"+paid.ID), "can be on a preceding ledger")
 	devnettest.RequireText(t, creditor.runScript(1, successorReturnMessage, "UETR="+paid.ID), "may have executed there")
@@ -136,7 +159,7 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 
 	debtor.runScript(0, "lindqvist audit export --output successor.export; lindqvist audit --genesis genesis.json --closing-dir second successor.export")
 	devnettest.RequireText(t, string(readFile(t, debtor.directory, "second", "closing-balances.csv")),
-		"member-000,usd,USD,76.00", "member-001,usd,USD,10.00", "member-002,usd,USD,7.00", "member-003,usd,USD,7.00")
+		"member-000,usd,USD,72.00", "member-001,usd,USD,14.00", "member-002,usd,USD,7.00", "member-003,usd,USD,7.00")
 
 	// The ID of this action is older than datedAheadID, so creditor cannot prove that it is new.
 	debtor.runScript(0, `lindqvist governance list --json > state.json; lindqvist governance revoke-payment-key --key "$KEY" --state state.json --output action.json`)

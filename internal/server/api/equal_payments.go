@@ -20,7 +20,7 @@ import (
 const placeholderID = "ffffffff-ffff-ffff-ffff-ffffffffffff"
 
 func (s *queryService) newDuplicateCheck() *duplicatecheck.Check {
-	return duplicatecheck.NewCheck(duplicatecheck.Index{Self: s.Self, Keyring: s.Keyring}, s.Network, s.Store)
+	return duplicatecheck.NewCheck(duplicatecheck.Index{Self: s.Self, Keyring: s.Keyring}, s.Network, s.Store, s.PredecessorIDs)
 }
 
 // transferBuilder builds the transfers of one request, whose duplicate checks share a checkpoint.
@@ -106,6 +106,8 @@ func (s *submissionService) refuseUnlessRepeat(operation *protocol.Operation, re
 func convertCheckError(err error) error {
 	if errors.Is(err, duplicatecheck.ErrUnavailable) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
+	} else if errors.Is(err, duplicatecheck.ErrEqualsPredecessorTransfer) {
+		return newEqualPaymentProblem("%v", err)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/predecessorids"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
@@ -37,6 +38,8 @@ type Check struct {
 	store   *statestore.Store
 	head    statestore.Head
 	gaps    []statestore.Gap
+	// predecessors is nil unless the ledger is a successor.
+	predecessors *predecessorids.Index
 
 	// The first transfer sets these.
 	fingerprinter *memo.Fingerprinter
@@ -46,9 +49,9 @@ type Check struct {
 }
 
 // NewCheck returns a check against the head of store, which must index its entries by index.ListKeys.
-func NewCheck(index Index, network *protocol.Network, store *statestore.Store) *Check {
+func NewCheck(index Index, network *protocol.Network, store *statestore.Store, predecessors *predecessorids.Index) *Check {
 	head := store.GetHead() // The gaps that are read afterwards include those of this head.
-	return &Check{Index: index, network: network, store: store, head: head, gaps: store.GetCoverage().Gaps}
+	return &Check{Index: index, network: network, store: store, head: head, gaps: store.GetCoverage().Gaps, predecessors: predecessors}
 }
 
 // isWithin reports whether slot is at most window older than the checkpoint.

@@ -22,6 +22,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/predecessorids"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
@@ -56,6 +57,8 @@ type testNode struct {
 	index   duplicatecheck.Index
 	store   *statestore.Store
 	network *protocol.Network
+
+	predecessors *predecessorids.Index
 }
 
 func newLedger(t testing.TB) *testLedger { return newLedgerFrom(t, protocoltest.NewFixture(4, 4, 4)) }
@@ -127,7 +130,7 @@ func (l *testLedger) activateVersion4() {
 }
 
 func (n *testNode) newCheck() *duplicatecheck.Check {
-	return duplicatecheck.NewCheck(n.index, n.network, n.store)
+	return duplicatecheck.NewCheck(n.index, n.network, n.store, n.predecessors)
 }
 
 func (n *testNode) sealMemo(operation protocol.Operation) protocol.Operation {

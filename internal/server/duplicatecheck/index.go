@@ -62,20 +62,36 @@ func (x Index) ListKeys(entry ledger.Entry, isoMemo []byte, mayPredateVersion4 b
 	if fingerprint.Origin != (protocol.Origin{}) || (!hasFingerprint && transfer.ID.Version() == DerivedIDVersion && !content.HasUETR) {
 		prefix = derivedKeyPrefix
 	}
-	digests := []protocol.Hash{content.Digest}
-	if content.IsFormat1 && !hasFingerprint {
-		digests[0] = content.IdentifierDigest
-	} else if content.HasCrossFormatDigest() {
-		digests = append(digests, content.GetCrossFormatDigest(content.IsFormat1))
-	}
 	var keys []string
-	for _, digest := range digests {
+	for _, digest := range listIndexedDigests(&content, hasFingerprint) {
 		key := prefix + encodeContent(transfer, digest)
 		if keys = append(keys, key); content.MessageID != "" {
 			keys = append(keys, key+content.MessageID)
 		}
 	}
 	return keys
+}
+
+// listIndexedDigests returns the digests under which a stored transfer with content is found.
+func listIndexedDigests(content *paymentcontent.Content, hasFingerprint bool) []protocol.Hash {
+	if content.IsFormat1 && !hasFingerprint {
+		return []protocol.Hash{content.IdentifierDigest}
+	} else if content.HasCrossFormatDigest() {
+		return []protocol.Hash{content.Digest, content.GetCrossFormatDigest(content.IsFormat1)}
+	}
+	return []protocol.Hash{content.Digest}
+}
+
+// listSearchedDigests returns the results of listIndexedDigests that a transfer equal to content can have.
+func listSearchedDigests(content *paymentcontent.Content, mayLackFingerprint bool) []protocol.Hash {
+	digests := []protocol.Hash{content.Digest}
+	if content.IsMessage && mayLackFingerprint {
+		digests = append(digests, content.IdentifierDigest)
+	}
+	if content.HasCrossFormatDigest() {
+		digests = append(digests, content.GetCrossFormatDigest(!content.IsFormat1))
+	}
+	return digests
 }
 
 // getOwnTransfer returns the member's transfer that operation is or cancels, or nil.

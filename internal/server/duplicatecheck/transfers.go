@@ -44,19 +44,6 @@ func (q *query) getWindow() time.Duration {
 	return rowWindow
 }
 
-// checkPredecessors fails while a payment on a preceding ledger, which the node does not hold, could refuse the transfer of q.
-func (c *Check) checkPredecessors(q *query) error {
-	switch {
-	case len(c.network.Predecessors) == 0:
-	case q.isReleasedCommand:
-		return fmt.Errorf("%w on the preceding ledger", ErrUnavailable)
-	case c.isWithin(q.getWindow(), 0):
-		return fmt.Errorf("%w on the preceding ledger, whose payments count until %s; if none of these payments was made there, allow equal payments",
-			ErrUnavailable, c.network.StartTime.Add(q.getWindow()).Format(time.RFC3339))
-	}
-	return nil
-}
-
 // CheckTransfer returns the latest payment because of which transfer, whose memo is plaintext, must be refused, or nil.
 // It sets the fingerprint of transfer. That has a CheckedSlot of 0 unless the transfer passes.
 func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbuilder.DuplicateCheck) (*Payment, error) {
@@ -114,9 +101,6 @@ func (c *Check) findEqualPayment(transfer *protocol.Operation, q *query) (*Payme
 	if len(c.gaps) > 0 {
 		return nil, errHistoryGap
 	}
-	if err := c.checkPredecessors(q); err != nil {
-		return nil, err
-	}
 	if payment, isCached := c.paymentsByQuery[*q]; isCached || c.memoKeysErr != nil {
 		return payment, c.memoKeysErr
 	}
@@ -124,6 +108,9 @@ func (c *Check) findEqualPayment(transfer *protocol.Operation, q *query) (*Payme
 	payment, err := search.findPayment("")
 	if payment == nil && err == nil && search.matchCount > 0 && q.content.MessageID != "" {
 		payment, err = search.findPayment(q.content.MessageID)
+	}
+	if payment == nil && err == nil {
+		err = search.checkPredecessors()
 	}
 	if err == nil && search.matchCount > 0 {
 		c.paymentsByQuery[*q] = payment
@@ -137,18 +124,13 @@ type transferSearch struct {
 	*query
 	transfer   *protocol.Operation
 	matchCount int
+	// hasOlderPayment is set if an equal payment is paid, but does not refuse the transfer.
+	hasOlderPayment bool
 }
 
 // listKeys returns the keys of the transfers that can have another origin.
 func (s *transferSearch) listKeys(messageID string) (keys []string) {
-	digests := []protocol.Hash{s.content.Digest}
-	if s.content.IsMessage && s.store.MayPredateVersion4(0) {
-		digests = append(digests, s.content.IdentifierDigest)
-	}
-	if s.content.HasCrossFormatDigest() {
-		digests = append(digests, s.content.GetCrossFormatDigest(!s.content.IsFormat1))
-	}
-	for _, digest := range digests {
+	for _, digest := range listSearchedDigests(&s.content, s.store.MayPredateVersion4(0)) {
 		suffix := encodeContent(s.transfer, digest) + messageID
 		if keys = append(keys, derivedKeyPrefix+suffix); s.isDerived() {
 			keys = append(keys, statedKeyPrefix+suffix)
@@ -181,6 +163,7 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 			isLatest = false
 			continue
 		case isOwnOrigin:
+			s.hasOlderPayment = true
 			return nil, nil // That payment has passed this check.
 		}
 		payment, err := s.followRetries(entry)
@@ -198,6 +181,7 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		if payment.HasOrigin = hasOrigin; messageID != "" || mayBeOldFile || mayBeOldRerun || s.isRecent(payment) {
 			return payment, nil
 		}
+		s.hasOlderPayment = true
 		break
 	}
 	return nil, nil

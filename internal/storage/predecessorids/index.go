@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sort"
+	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -32,12 +35,14 @@ var ErrUnverifiable = errors.New("this node lacks the IDs that the member used o
 // Index finds the IDs of a ledger's predecessors. It is safe for concurrent use. A nil Index has none.
 type Index struct {
 	members map[string][]*memberFile
+	// payments has an element for each predecessor on which the own member has an entry.
+	payments []*memberFile
 }
 
 type memberFile struct {
 	protocol.UsedIDs
 	genesisHash protocol.Hash
-	file        *os.File // Nil for another member.
+	file        *os.File // Nil for another member, and for a payments file that is not installed.
 	recordCount int
 }
 
@@ -53,21 +58,25 @@ func Open(directory string, predecessors []protocol.ClosedLedger, ownMember stri
 			if index.members[file.Member] = append(index.members[file.Member], file); file.Member != ownMember {
 				continue
 			}
-			if err := file.openFile(directory); err != nil {
+			if err := file.openFile(filepath.Join(directory, file.FileHash.String())); err != nil {
 				return nil, errors.Join(fmt.Errorf("open the IDs of the preceding ledger, which audit --closing-dir writes: %w", err), index.Close())
+			}
+			if err := index.openPayments(directory, predecessor, ownMember); err != nil {
+				return nil, errors.Join(fmt.Errorf("open the payments of the preceding ledger, which audit export-payments writes: %w", err), index.Close())
 			}
 		}
 	}
 	return index, nil
 }
 
-func (f *memberFile) openFile(directory string) (err error) {
-	if f.file, err = os.Open(filepath.Join(directory, f.FileHash.String())); err != nil {
+// openFile requires that path ends with the SHA-256 of the file.
+func (f *memberFile) openFile(path string) (err error) {
+	if f.file, err = os.Open(path); err != nil {
 		return err
 	}
 	hasher := sha256.New()
 	sizeBytes, err := io.Copy(hasher, f.file)
-	if f.recordCount = int(sizeBytes) / recordSizeBytes; err == nil && protocol.Hash(hasher.Sum(nil)) != f.FileHash {
+	if f.recordCount = int(sizeBytes) / recordSizeBytes; err == nil && !strings.HasSuffix(path, protocol.Hash(hasher.Sum(nil)).String()) {
 		return fmt.Errorf("%s has the SHA-256 %x, expected its name", f.file.Name(), hasher.Sum(nil))
 	}
 	return err
@@ -112,7 +121,7 @@ func (i *Index) Close() (err error) {
 	if i == nil {
 		return nil
 	}
-	for _, files := range i.members {
+	for _, files := range append(slices.Collect(maps.Values(i.members)), i.payments) {
 		for _, file := range files {
 			if file.file != nil {
 				err = errors.Join(err, file.file.Close())

@@ -1,5 +1,6 @@
 // Package predecessorids stores the IDs that each member has used on a closed ledger, so that its successor pays none again.
 // A member's file is named by its SHA-256, and has sorted records of an ID and a big-endian position.
+// Its payments file has the same records, with digests of the transfers' contents instead of IDs.
 package predecessorids
 
 import (
@@ -82,12 +83,17 @@ func (m *memberRecords) writeFile(directory string) (protocol.Hash, error) {
 	if err := m.writer.Flush(); err != nil {
 		return protocol.Hash{}, err
 	}
-	records, input, hasher := make([]record, m.count), bufio.NewReader(io.NewSectionReader(m.file, 0, int64(m.count*recordSizeBytes))), sha256.New()
+	records, input := make([]record, m.count), bufio.NewReader(io.NewSectionReader(m.file, 0, int64(m.count*recordSizeBytes)))
 	for index := range records {
 		if _, err := io.ReadFull(input, records[index][:]); err != nil {
 			return protocol.Hash{}, err
 		}
 	}
+	return createSortedFile(directory, "", 0o644, records)
+}
+
+// createSortedFile sorts records, and names their file with namePrefix and its SHA-256, which it returns.
+func createSortedFile(directory, namePrefix string, mode os.FileMode, records []record) (protocol.Hash, error) {
 	slices.SortFunc(records, func(left, right record) int { return bytes.Compare(left[:], right[:]) })
 	writeRecords := func(output io.Writer) error {
 		writer := bufio.NewWriter(output)
@@ -96,11 +102,12 @@ func (m *memberRecords) writeFile(directory string) (protocol.Hash, error) {
 		}
 		return writer.Flush()
 	}
+	hasher := sha256.New()
 	if err := writeRecords(hasher); err != nil {
 		return protocol.Hash{}, err
 	}
 	fileHash := protocol.Hash(hasher.Sum(nil))
-	return fileHash, durablefile.Create(filepath.Join(directory, fileHash.String()), 0o644, writeRecords)
+	return fileHash, durablefile.Create(filepath.Join(directory, namePrefix+fileHash.String()), mode, writeRecords)
 }
 
 // Close deletes the temporary files.

@@ -45,7 +45,7 @@ func newAuditCommand() *cobra.Command {
 		}
 		return printFields(command.OutOrStdout(), describeAudit(report))
 	}
-	command.AddCommand(newExportCommand())
+	command.AddCommand(newExportCommand(), newExportPaymentsCommand())
 	return command
 }
 
@@ -67,18 +67,13 @@ func verifyExport(command *cobra.Command, trust trustFlags, balancesPath, export
 		return nil, fmt.Errorf("--balances: %w", err)
 	}
 	defer balances.Close()
-	export, err := os.Open(exportPath)
+	export, content, err := openExport(exportPath)
 	if err != nil {
 		return nil, err
 	}
 	defer export.Close()
-	info, err := export.Stat()
-	if err != nil {
-		return nil, err
-	}
-	bar := newProgressBar(command, "Replaying", info.Size())
+	bar := newProgressBar(command, "Replaying", content.Size())
 	defer bar.clearLine()
-	content := io.NewSectionReader(export, 0, info.Size())
 	if closingDirectory != "" {
 		return audit.CloseLedger(command.Context(), genesis, balances, content, bar.addCount, trusted, closingDirectory)
 	}
@@ -87,6 +82,18 @@ func verifyExport(command *cobra.Command, trust trustFlags, balancesPath, export
 		return nil, err
 	}
 	return report, report.CheckEpochs(trusted)
+}
+
+func openExport(path string) (io.Closer, *io.SectionReader, error) {
+	export, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := export.Stat()
+	if err != nil {
+		return nil, nil, errors.Join(err, export.Close())
+	}
+	return export, io.NewSectionReader(export, 0, info.Size()), nil
 }
 
 // readEpochs returns the trusted epochs, which without --epochs are only that of genesis.
@@ -144,6 +151,33 @@ func newExportCommand() *cobra.Command {
 			AddedCount uint64 `json:"added_count"`
 		}{exporter.EndCount, addedCount}
 		return environment.printResult(command, result, []field{{"Exported", fmt.Sprintf("%d entries, of which %d are new, in %s", exporter.EndCount, addedCount, *outputPath)}})
+	})
+	return command
+}
+
+func newExportPaymentsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export-payments --closing-dir DIR EXPORT",
+		Short: "Add the member's payments on a closed ledger to its closing files",
+		Long: "Look up the member's transfers in EXPORT at its node on the closed ledger, and add digests of their contents to the closing files. " +
+			"With them, the member's nodes on the successor refuse equal payments. The token needs the scopes read and read_memos.",
+		Args: usage.RequireArguments(1),
+	}
+	environment := newEnvironment(command)
+	closingDirectory := command.Flags().String("closing-dir", "", "the `DIR` that audit --closing-dir has written")
+	usage.RequireFlags(command, "closing-dir")
+	command.RunE = environment.withClient(func(command *cobra.Command, apiClient *client.Client, arguments []string) error {
+		export, content, err := openExport(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer export.Close()
+		result, err := audit.ExportPayments(command.Context(), apiClient, content, *closingDirectory)
+		if err != nil {
+			return err
+		}
+		return environment.printResult(command, result, []field{{"Exported", fmt.Sprintf("%d transfers, of which %d have an unreadable memo, in %s",
+			result.TransferCount, result.UnreadableMemoCount, result.Path)}})
 	})
 	return command
 }
