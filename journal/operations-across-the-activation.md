@@ -78,3 +78,19 @@ A review of the replay's choice of references found two failures on honest ledge
 It can also be too early for an ID that is dated after its expiry. `TestReplayReproducesCutoffsOutdatedUpdatesAndSettleBy` now has both.
 
 The other tests are in `internal/server/api/version4_activation_test.go`.
+
+## One rule for both cases
+
+Before version 4's rules froze, we looked once more for a rule that deletes both remaining cases. All were compared by reasoning, and none was built.
+
+| Rule | Against it |
+|---|---|
+| A batch that cites version 3 has no effect after the activation, or a minute later | It would delete the comparison of public fields and the 503. But a signer keeps its reference for up to an hour, and only its own node, with its key, can sign again. Each of its other transfers would fail, where today only one that resembles a row does. A node that was down must also cancel what 0.3.0 accepted, instead of signing it again. |
+| The same, only after the member's first revocation | That was the first rule, with its 1,435 rejections. Signing again removes only those at the own node. |
+| A UUIDv7 that is dated after the activation is no row | A CSV row can state one, from a clock that is ahead. That trades a harmless rejection for a double payment. |
+| No activation within `max_lifetime_ms` of any node's upgrade | It ends the first case, since whatever 0.3.0 accepted has expired. Execution cannot know when a node without a role was upgraded, so it is advice and no rule. |
+
+The two batches have the same bytes, so one of them must be misjudged. Both present errors are the cheaper ones: the revocation is not confirmed while a payment can follow it, and a rejection moves no money.
+
+The responses were not all true, though. The `FF01` blamed a replaced memo key or an old checkpoint, also for a transfer without any check. The `DS02` of a client-signed exchange named a token that had requested it.
+Both texts now name version 3. `internal/lab/knownissues/activation_test.go` reproduces both cases, and checks the 503, the `FF01` and the advised retry.

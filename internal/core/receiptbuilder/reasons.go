@@ -28,9 +28,9 @@ var format1Reasons = map[protocol.Outcome]struct{ code, detail string }{
 	protocol.OutcomeExpiredEntry:             {"AB03", "the expiry passed before the operation executed"},
 	protocol.OutcomeCancelled:                {"DS02", "the member cancelled the operation"},
 	protocol.OutcomeDuplicatePayment:         {"AM05", "an equal payment executed first"},
-	protocol.OutcomeOutdatedFingerprint:      {"FF01", "the check for equal payments used a replaced memo key or an old checkpoint"},
+	protocol.OutcomeOutdatedFingerprint:      {"FF01", "the check for equal payments used a replaced memo key or an old checkpoint, or cannot exclude an equal row of protocol version 3"},
 	protocol.OutcomeSettleByPassed:           {"TM01", "the transfer's settle_by has passed"},
 	protocol.OutcomeInactiveDebtor:           {"DNOR", "the debtor was suspended or removed after the reservation, which can only be refused or time out"},
-	protocol.OutcomeFenced:                   {"DS02", "the API token that requested the operation or its counter leg is revoked"},
+	protocol.OutcomeFenced:                   {"DS02", "a revoked API token requested the operation or its counter leg, or can have requested it in protocol version 3"},
 	protocol.OutcomeCutOff:                   {"DS02", "the operation or its counter leg may have been signed before a suspension or the loss of a payment key"},
 }

@@ -34,7 +34,7 @@ func TestReadmeNamesEachReproducer(t *testing.T) {
 	for _, match := range issueRowPattern.FindAllStringSubmatch(section, -1) {
 		actual = append(actual, match[1])
 	}
-	require.ElementsMatch(t, slices.Collect(maps.Keys(reproducers)), actual)
+	require.ElementsMatch(t, slices.AppendSeq(slices.Collect(maps.Keys(reproducers)), maps.Keys(apiReproducers)), actual)
 }
 
 func TestKnownIssuesStillShow(t *testing.T) {
