@@ -35,6 +35,8 @@ import (
 // NextPaymentKeyPurpose selects, in protocoltest.GetSigner, a payment key that each node holds and genesis does not list.
 const NextPaymentKeyPurpose = "next payment"
 
+const outboxDirectory = "outbox"
+
 // Node is one member's API on a loopback port.
 type Node struct {
 	client.Endpoint
@@ -58,9 +60,10 @@ type Node struct {
 	chain       atomic.Pointer[[]*ledger.Diff]
 	clockOffset atomic.Int64 // A time.Duration.
 
-	index                           protocol.MemberIndex
-	storeDirectory, outboxDirectory string
-	tokensDirectory                 string
+	index protocol.MemberIndex
+	// The state store and the outbox are in memory, because their fsyncs would take most of a test's time.
+	storeFS, outboxFS vfs.FS
+	tokensDirectory   string
 	// stop is nil while the node is stopped. The mutex of the Ledger guards it.
 	stop     func()
 	backfill atomic.Pointer[backfill.Service]
@@ -68,15 +71,14 @@ type Node struct {
 
 func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	node := &Node{Member: l.network.Configuration.Members[member].Name, Scheduler: cpuscheduler.New(1)}
-	node.index, node.storeDirectory, node.outboxDirectory = member, l.t.TempDir(), l.t.TempDir()
-	node.tokensDirectory = l.t.TempDir()
+	node.index, node.storeFS, node.outboxFS, node.tokensDirectory = member, vfs.NewMem(), vfs.NewMem(), l.t.TempDir()
 	l.runNode(node)
 	return node
 }
 
-func (l *Ledger) getStoreConfig(member protocol.MemberIndex, directory string) statestore.Config {
+func (l *Ledger) getStoreConfig(member protocol.MemberIndex, fs vfs.FS) statestore.Config {
 	return statestore.Config{
-		Directory: directory, FS: vfs.Default, Network: l.network, Self: member, Blocks: ledgertest.FilteredBlocks{ReadWholeBlock: l.ReadBlock, Member: member},
+		Directory: "state", FS: fs, Network: l.network, Self: member, Blocks: ledgertest.FilteredBlocks{ReadWholeBlock: l.ReadBlock, Member: member},
 		NewReferences: api.NewReferenceFactory(member, [][32]byte{protocoltest.GetSeed(member, "memo")}),
 		OpenBalances:  func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(l.fixture.Balances)), nil },
 	}
@@ -91,7 +93,7 @@ func (l *Ledger) runNode(node *Node) {
 	var paymentSigner protocol.Signer = protocol.NewKeySet(protocoltest.GetSeed(member, "payment"), protocoltest.GetSeed(member, NextPaymentKeyPurpose))
 	keyring, err := memo.NewKeyring(l.network, member, [][32]byte{protocoltest.GetSeed(member, "memo")})
 	l.checkError(err)
-	storeConfig := l.getStoreConfig(member, node.storeDirectory)
+	storeConfig := l.getStoreConfig(member, node.storeFS)
 	storeConfig.Registerer, storeConfig.Logger = registry, logger
 	node.store, err = statestore.Open(storeConfig)
 	l.checkError(err)
@@ -109,7 +111,7 @@ func (l *Ledger) runNode(node *Node) {
 			Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring, Peers: l, Registerer: registry,
 			GetTime: time.Now, IsReady: func() bool { return node.GetStatus().State == client.NodeReady },
 		},
-		Directory: node.outboxDirectory, FS: vfs.Default, IsInitialized: true, Store: node.store, Send: l.receiveBatches, Logger: logger,
+		Directory: outboxDirectory, FS: node.outboxFS, IsInitialized: true, Store: node.store, Send: l.receiveBatches, Logger: logger,
 	})
 	l.checkError(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

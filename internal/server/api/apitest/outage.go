@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -97,13 +99,13 @@ func (l *Ledger) StopNode(node *Node) {
 }
 
 // DeleteState discards the ledger of a stopped node, and keeps its outbox.
-func (l *Ledger) DeleteState(node *Node) { node.storeDirectory = l.t.TempDir() }
+func (l *Ledger) DeleteState(node *Node) { node.storeFS = vfs.NewMem() }
 
 // StartFromSnapshot starts a stopped node from a snapshot of a new block, which is one merge depth after the last.
 func (l *Ledger) StartFromSnapshot(node *Node) {
 	l.AdvanceTime(time.Duration(l.network.Timing.MergeDepthMs) * time.Millisecond)
 	l.CommitOperations()
-	store, err := statestore.Open(l.getStoreConfig(node.index, node.storeDirectory))
+	store, err := statestore.Open(l.getStoreConfig(node.index, node.storeFS))
 	l.checkError(err)
 	l.checkError(store.Install(l.captureSnapshot()))
 	l.runNode(node)
@@ -112,7 +114,7 @@ func (l *Ledger) StartFromSnapshot(node *Node) {
 
 // captureSnapshot returns the snapshot of the last commit, which must be a snapshot point.
 func (l *Ledger) captureSnapshot() statestore.Snapshot {
-	config := l.getStoreConfig(0, l.t.TempDir())
+	config := l.getStoreConfig(0, vfs.NewMem())
 	store, err := statestore.Open(config)
 	l.checkError(err)
 	for index, next := range l.commits {
@@ -163,7 +165,7 @@ func (l *Ledger) FillGapsWithDisputedSlots(node *Node) {
 }
 
 func (l *Ledger) fillGapsWith(node *Node, addPage func(statestore.ProvenPage, *protocol.Certificate) error) {
-	config := l.getStoreConfig(0, l.t.TempDir())
+	config := l.getStoreConfig(0, vfs.NewMem())
 	config.Blocks, config.Network = l, protocol.NewNetwork(l.fixture.Genesis)
 	source, err := statestore.Open(config)
 	l.checkError(err)
