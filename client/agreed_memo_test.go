@@ -12,6 +12,7 @@ import (
 )
 
 func TestBothPartiesProveTheAgreedMemoAndItsTime(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedger(t, 2), t.Context()
 	ledger.StartFinalizing()
 	debtor, creditor, seed := ledger.Nodes[0].Client, ledger.Nodes[1].Client, protocoltest.GetSeed(1, "payment")

@@ -54,6 +54,7 @@ func startServer(t *testing.T, node *apitest.Node, handler http.HandlerFunc) cli
 }
 
 func TestSignedBatchesFailOverAndPayOnce(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 3)
 	ledger.StartFinalizing()
 	signer := must(client.NewSigner(must(ledger.Nodes[0].Client.GetNetwork(t.Context())), "member-000", getPaymentKey(0)))
@@ -221,6 +222,7 @@ func TestLostConnectionReversesTentativeEvents(t *testing.T) {
 }
 
 func TestLocallySignedMoneyOperations(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0].Client

@@ -22,6 +22,7 @@ import (
 const concurrentPath = "/v1/transfers/concurrent"
 
 func TestCoalescedCallsKeepTheirOwnResults(t *testing.T) {
+	t.Parallel()
 	const callCount = 200
 	for _, hasPath := range []bool{true, false} {
 		ledger := apitest.NewLedger(t, 1)

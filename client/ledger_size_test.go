@@ -13,6 +13,7 @@ import (
 )
 
 func TestBalanceDoesNotGoBackwardAfterAFailover(t *testing.T) {
+	t.Parallel()
 	ahead, behind := apitest.NewLedger(t, 1), apitest.NewLedger(t, 1)
 	transfer := protocoltest.NewTransfer(1, 0, 1, 100, 0)
 	ahead.CommitOperations(transfer)
@@ -69,6 +70,7 @@ func TestFailoverNodeProvesARetryID(t *testing.T) {
 }
 
 func TestReadAfterABarrierIsRefusedByANodeThatLacksItsCheckpoint(t *testing.T) {
+	t.Parallel()
 	ahead, behind := apitest.NewLedger(t, 1), apitest.NewLedger(t, 1)
 	ahead.StartFinalizing()
 	endpoint := startServer(t, ahead.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {

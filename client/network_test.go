@@ -13,6 +13,7 @@ import (
 )
 
 func TestBulkRequestIsSplitForAProxy(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	proxy := must(client.New(client.Config{Node: startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {

@@ -29,6 +29,7 @@ func readFirstEvent(ctx context.Context, node *client.Client, query client.Event
 }
 
 func TestPaymentsAndEventsMoveToASecondaryNode(t *testing.T) {
+	t.Parallel()
 	for name, failedHandler := range map[string]http.HandlerFunc{
 		"killed":   func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 		"frozen":   holdRequest,

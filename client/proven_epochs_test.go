@@ -12,6 +12,7 @@ import (
 func getError[T any](_ T, err error) error { return err }
 
 func TestNodeReportsNothingFinalBeforeItsTrustedEpoch(t *testing.T) {
+	t.Parallel()
 	ledger, ctx, transfer := apitest.NewLedger(t, 1), t.Context(), newTransfer("")
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0].Client

@@ -53,6 +53,7 @@ func assertUnverified(t *testing.T, expectedText string, err error) {
 }
 
 func TestFailoverNodeCannotInventAnOutcome(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedger(t, 3), t.Context()
 	ledger.StartFinalizing()
 	paid, unpaid := newTransfer(""), newTransfer("")
@@ -92,6 +93,7 @@ func TestFailoverNodeCannotInventAnOutcome(t *testing.T) {
 }
 
 func TestFailoverNodeCannotInventRepeatOrOmitAnEvent(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 3)
 	ledger.StartFinalizing()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -23,6 +23,7 @@ func submitWithoutSettleBy(t *testing.T, debtor *client.Client, message string, 
 }
 
 func TestAcceptanceDoesNotSettleAfterTheDeadlineOfItsMessage(t *testing.T) {
+	t.Parallel()
 	r, ctx := newMessageLedger(t), t.Context()
 	r.setPolicy(client.IncomingRequireAcceptance)
 	deadline := must(r.debtor.GetNetwork(ctx)).Reference.Time.Add(50 * time.Second).Truncate(time.Second).UTC()
@@ -46,6 +47,7 @@ func TestAcceptanceDoesNotSettleAfterTheDeadlineOfItsMessage(t *testing.T) {
 }
 
 func TestClientSignedAcceptanceIsRefusedAfterTheDeadlineOfItsMessage(t *testing.T) {
+	t.Parallel()
 	r, ctx, seed := newMessageLedger(t), t.Context(), protocoltest.GetSeed(1, "payment")
 	r.setPolicy(client.IncomingRequireAcceptance)
 	deadline := must(r.debtor.GetNetwork(ctx)).Reference.Time.Add(50 * time.Second).UTC()
@@ -68,6 +70,7 @@ func TestClientSignedAcceptanceIsRefusedAfterTheDeadlineOfItsMessage(t *testing.
 }
 
 func TestRepeatWithoutAnExpiryDoesNotReviveAnAcceptanceWithAMessageDeadline(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	debtor, creditor, ctx := ledger.Nodes[0], ledger.Nodes[1], t.Context()
 	finalizeUntil := func(expected client.Status, member, id string) {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestClientSignedAcceptanceGetsARetryableRefusalIfOnlyTheClockHasPassedItsDeadline(t *testing.T) {
+	t.Parallel()
 	ledger, seed := apitest.NewMessageLedger(t, 2), protocoltest.GetSeed(1, "payment")
 	debtor, creditor, ctx := ledger.Nodes[0], ledger.Nodes[1], t.Context()
 	policy := client.AccountPolicyRequest{ID: newRemittance().ID, Account: "usd", Incoming: client.IncomingRequireAcceptance}
@@ -41,6 +42,7 @@ func TestClientSignedAcceptanceGetsARetryableRefusalIfOnlyTheClockHasPassedItsDe
 }
 
 func TestAcceptanceExpiresByADeadlineWithoutAUTCOffset(t *testing.T) {
+	t.Parallel()
 	r, ctx := newMessageLedger(t), t.Context()
 	policy := client.AccountPolicyRequest{ID: newRemittance().ID, Account: "usd", Incoming: client.IncomingRequireAcceptance, TimeoutSeconds: new(int64(60))}
 	must(r.creditor.SetAccountPolicy(ctx, policy, untilTerminal))
@@ -60,6 +62,7 @@ func TestAcceptanceExpiresByADeadlineWithoutAUTCOffset(t *testing.T) {
 }
 
 func TestDeadlineWithoutAUTCOffsetFollowsTheTimeoutOfTheReservationAfterAStall(t *testing.T) {
+	t.Parallel()
 	for name, laterPolicy := range map[string]client.AccountPolicyRequest{
 		"shorter":   {Incoming: client.IncomingRequireAcceptance, TimeoutSeconds: new(int64(20))},
 		"longer":    {Incoming: client.IncomingRequireAcceptance, TimeoutSeconds: new(int64(20 * 60))},

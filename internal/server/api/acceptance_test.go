@@ -158,6 +158,7 @@ func (r remittances) assertAuditPasses() {
 }
 
 func TestReservedTransferGetsExactlyOneDecision(t *testing.T) {
+	t.Parallel()
 	r, ctx := newRemittances(t), t.Context()
 	accepted, refused, ignored := r.reserveTransfer(), r.reserveTransfer(), r.reserveTransfer()
 	r.assertBalance(remitter, "999700.00", "300.00")
@@ -203,6 +204,7 @@ func TestReservedTransferGetsExactlyOneDecision(t *testing.T) {
 }
 
 func TestReceiptCannotBorrowAnotherTransfersAcceptance(t *testing.T) {
+	t.Parallel()
 	r := newRemittances(t)
 	accepted, open := r.reserveTransfer(), r.reserveTransfer()
 	r.expectState(client.StatusFinal, "")(r.acceptTransfer(accepted.ID))
@@ -225,6 +227,7 @@ func TestReceiptCannotBorrowAnotherTransfersAcceptance(t *testing.T) {
 }
 
 func TestTransferWithAnUnreadableMemoCanOnlyBeRefused(t *testing.T) {
+	t.Parallel()
 	r := newRemittances(t)
 	genesisJSON, fetchErr := r.debtor.GetGenesis(t.Context())
 	genesis, err := protocol.ParseGenesis(genesisJSON)
@@ -241,6 +244,7 @@ func TestTransferWithAnUnreadableMemoCanOnlyBeRefused(t *testing.T) {
 }
 
 func TestWaitForFinalLastsUntilTheDecision(t *testing.T) {
+	t.Parallel()
 	r, transfer := newRemittances(t), newRemittance()
 	results := make(chan []client.Result)
 	go func() {
@@ -255,6 +259,7 @@ func TestWaitForFinalLastsUntilTheDecision(t *testing.T) {
 }
 
 func TestFailoverNodeProvesDecisions(t *testing.T) {
+	t.Parallel()
 	r := newRemittances(t)
 	transfer := r.reserveTransfer()
 	r.expectState(client.StatusFinal, "")(r.acceptTransfer(transfer.ID))
@@ -264,6 +269,7 @@ func TestFailoverNodeProvesDecisions(t *testing.T) {
 }
 
 func TestReturnsCannotExceedTheOriginal(t *testing.T) {
+	t.Parallel()
 	r, ctx := newRemittances(t), t.Context()
 	accepted, refused, automatic := r.reserveTransfer(), r.reserveTransfer(), newRemittance()
 	r.expectProblem(client.CodeNotFinal, "original_id")(r.creditor.ReturnTransfer(ctx, newReturn(accepted.ID, "1"), untilTerminal))
@@ -295,6 +301,7 @@ func TestReturnsCannotExceedTheOriginal(t *testing.T) {
 }
 
 func TestSignerAcceptsAndReturns(t *testing.T) {
+	t.Parallel()
 	r, ctx := newRemittances(t), t.Context()
 	transfer, seed := r.reserveTransfer(), protocoltest.GetSeed(1, "payment")
 	network, err := r.creditor.GetNetwork(ctx)
@@ -323,6 +330,7 @@ func TestSignerAcceptsAndReturns(t *testing.T) {
 }
 
 func TestInvalidLinkedRequestsNameTheField(t *testing.T) {
+	t.Parallel()
 	r, ctx := newRemittances(t), t.Context()
 	transfer := r.reserveTransfer()
 	r.expectProblem(client.CodeInvalidField, "reason")(r.refuseTransfer(transfer.ID, "closed"))

@@ -26,6 +26,7 @@ func (r remittances) newFailoverClient() *client.Client {
 }
 
 func TestEveryNodeDescribesAnExpiryFromItsMarker(t *testing.T) {
+	t.Parallel()
 	r, ctx, transfer := newPlainRemittances(t), t.Context(), newRemittance()
 	pending := must(r.debtor.SubmitTransfer(ctx, transfer, client.Options{}))
 	r.AdvanceTime(10 * time.Minute)

@@ -18,6 +18,7 @@ func (s *idScenario) commitOtherTransfers(firstNumber, count uint64) {
 }
 
 func TestReturnOfAHeldTransferFetchesTheAuditPathThatALaterGapHides(t *testing.T) {
+	t.Parallel()
 	for name, holder := range map[string]protocol.MemberIndex{"from the debtor, which has pruned": debtorMember, "from a member with all history": archiveMember, "from nobody": creditorMember} {
 		t.Run(name, func(t *testing.T) {
 			s, paid := newIDScenario(t), newScenarioTransfer(1, 500)

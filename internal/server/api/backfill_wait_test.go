@@ -13,6 +13,7 @@ import (
 )
 
 func TestEventStreamWaitsForTheBackfillOfItsCursor(t *testing.T) {
+	t.Parallel()
 	ledger, transfer := apitest.NewLedger(t, 2), newTransfer("5")
 	creditor := ledger.Nodes[1]
 	ledger.StopNode(creditor)

@@ -19,6 +19,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -39,6 +40,7 @@ func TestMain(m *testing.M) {
 		decodeResponse[load](httpResponse{body: []byte(description)}).generate()
 		return
 	}
+	testtier.OverlapWaitingTests()
 	m.Run()
 }
 

@@ -12,6 +12,7 @@ import (
 )
 
 func TestWaitingRequestReleasesItsOperations(t *testing.T) {
+	t.Parallel()
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 8 << 10
 	for _, endpoint := range []string{"bulk", "concurrent"} {

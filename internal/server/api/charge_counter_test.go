@@ -46,6 +46,7 @@ func copyTokenFiles(t *testing.T, ledger *apitest.Ledger, node *apitest.Node) (o
 }
 
 func TestRejectedAndReleasedTransfersReturnTheirAmountToTheDailyLimit(t *testing.T) {
+	t.Parallel()
 	r, ctx := newLedgerAwayFromMidnight(t), t.Context()
 	r.StartFinalizing()
 	r.setPolicy(client.IncomingRequireAcceptance)
@@ -67,6 +68,7 @@ func TestRejectedAndReleasedTransfersReturnTheirAmountToTheDailyLimit(t *testing
 }
 
 func TestCancelledAndExpiredTransfersReturnTheirAmountToTheDailyLimit(t *testing.T) {
+	t.Parallel()
 	r, ctx := newLedgerAwayFromMidnight(t), t.Context()
 	node, cancelled, expired := r.Nodes[0], newTransfer("30"), newTransfer("50")
 	must(connectWithLimit(t, node, client.TokenLimit{Daily: "100"}).SubmitTransfers(ctx, []client.TransferRequest{cancelled, expired}, client.Options{}))
@@ -80,6 +82,7 @@ func TestCancelledAndExpiredTransfersReturnTheirAmountToTheDailyLimit(t *testing
 }
 
 func TestUnpaidRowOfAClientSignedBatchReturnsItsAmountToTheDailyLimit(t *testing.T) {
+	t.Parallel()
 	r, ctx, seed, misdirected := newLedgerAwayFromMidnight(t), t.Context(), protocoltest.GetSeed(0, "payment"), newTransfer("30")
 	r.StartFinalizing()
 	misdirected.CreditAccount = "unknown"
@@ -90,6 +93,7 @@ func TestUnpaidRowOfAClientSignedBatchReturnsItsAmountToTheDailyLimit(t *testing
 }
 
 func TestOverwrittenTokensDirectoryForgetsNoSpending(t *testing.T) {
+	t.Parallel()
 	r, ctx, paid := newLedgerAwayFromMidnight(t), t.Context(), newTransfer("50")
 	node, request := r.Nodes[len(r.Nodes)-1], submittingClerk
 	request.Limits = []client.TokenLimit{{Currency: "USD", Daily: "100"}}
@@ -107,6 +111,7 @@ func TestOverwrittenTokensDirectoryForgetsNoSpending(t *testing.T) {
 }
 
 func TestOverwrittenTokensDirectoryForgetsNoDecline(t *testing.T) {
+	t.Parallel()
 	ledger, ctx, transfer, offer := apitest.NewLedger(t, 1), t.Context(), newTransfer("5"), newOffer("")
 	node := ledger.AddRestartableNode()
 	ledger.StartFinalizing()
@@ -130,6 +135,7 @@ func TestOverwrittenTokensDirectoryForgetsNoDecline(t *testing.T) {
 }
 
 func TestDeclineStopsAPaymentThatIsPendingAtAnUnreachableNode(t *testing.T) {
+	t.Parallel()
 	ledger, transfer := apitest.NewLedgerWithSecondary(t), newTransfer("5")
 	secret, approvalID := approvePayment(t, ledger.Nodes[0], transfer)
 	ledger.SendTokens(ledger.Nodes[0], ledger.Nodes[1])
@@ -143,6 +149,7 @@ func TestDeclineStopsAPaymentThatIsPendingAtAnUnreachableNode(t *testing.T) {
 }
 
 func TestClientSignedChargesOutlastARestartAndAnOverwrittenTokensDirectory(t *testing.T) {
+	t.Parallel()
 	for name, isOverwritten := range map[string]bool{"restart": false, "overwritten": true} {
 		t.Run(name, func(t *testing.T) {
 			r, ctx, seed := newLedgerAwayFromMidnight(t), t.Context(), protocoltest.GetSeed(0, "payment")

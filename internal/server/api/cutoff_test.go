@@ -51,6 +51,7 @@ func (f cutoffFixture) rotatePaymentKey() {
 }
 
 func TestTransferAdmittedBeforeACutoffNeverPays(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		loseAuthority, regainAuthority func(cutoffFixture)
 		expected                       string
@@ -105,6 +106,7 @@ func TestTransferAdmittedBeforeACutoffNeverPays(t *testing.T) {
 }
 
 func TestSuspendedMemberCancelsItsTransfersAndRevokesItsTokens(t *testing.T) {
+	t.Parallel()
 	f, transfer := newCutoffFixture(t), newTransfer("1")
 	must(connectWithToken(t, f.node, submittingClerk).Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
 	f.DelayBatches(1)

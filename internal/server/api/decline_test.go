@@ -44,6 +44,7 @@ func declineWhileConnected(t *testing.T, ledger *apitest.Ledger, approvalID stri
 }
 
 func TestDeclineOfAPaidPaymentIsRefusedAndChangesNothing(t *testing.T) {
+	t.Parallel()
 	ledger, transfer := apitest.NewLedger(t, 1), newTransfer("5")
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
@@ -98,6 +99,7 @@ func TestDeclineIsNotConfirmedWhileAnotherNodeIsUnreachable(t *testing.T) {
 }
 
 func TestApprovalShowsTheDecisionOfItsReservedPayment(t *testing.T) {
+	t.Parallel()
 	r, transfer := newRemittances(t), newTransfer("5")
 	node := r.Nodes[0]
 	secret, approvalID := approvePayment(t, node, transfer)

@@ -32,6 +32,7 @@ func newMemberSigner(t *testing.T, ledger *apitest.Ledger, member protocol.Membe
 }
 
 func TestReceiptHasTheEnvelopeOnlyToDiscloseIt(t *testing.T) {
+	t.Parallel()
 	ledger, transfer, ctx := apitest.NewLedger(t, 3), newRemittance(), t.Context()
 	ledger.StartFinalizing()
 	other := ledger.Nodes[2]
@@ -58,6 +59,7 @@ func TestReceiptHasTheEnvelopeOnlyToDiscloseIt(t *testing.T) {
 }
 
 func TestRepeatAtANodeWithoutTheEnvelopeIsNoConflict(t *testing.T) {
+	t.Parallel()
 	ledger, transfer, ctx := apitest.NewLedger(t, 3), newRemittance(), t.Context()
 	ledger.StartFinalizing()
 	transfer.ID = client.NewID()
@@ -78,6 +80,7 @@ func TestRepeatAtANodeWithoutTheEnvelopeIsNoConflict(t *testing.T) {
 }
 
 func TestMemosOfVersion3StayValidAfterTheActivation(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedgerFrom(t, 2, protocoltest.NewVersion3Fixture(4, 4, 4)), t.Context()
 	node, pending, later := ledger.Nodes[0], newRemittance(), newRemittance()
 	agreeToExchange := func() client.ExchangeRequest {
@@ -106,6 +109,7 @@ func TestMemosOfVersion3StayValidAfterTheActivation(t *testing.T) {
 }
 
 func TestOwnOperationWithoutItsEnvelopeIsNotDescribed(t *testing.T) {
+	t.Parallel()
 	ledger, transfer, ctx := apitest.NewLedger(t, 2), newRemittance(), t.Context()
 	must(ledger.Nodes[0].Client.SubmitTransfer(ctx, transfer, client.Options{}))
 	ledger.ExecuteBlock(1)
@@ -117,6 +121,7 @@ func TestOwnOperationWithoutItsEnvelopeIsNotDescribed(t *testing.T) {
 }
 
 func TestCancellationThatHoldsOnlyADescriptorIsDescribedWithoutItsAttempt(t *testing.T) {
+	t.Parallel()
 	ledger, transfer, ctx := apitest.NewLedger(t, 2), newRemittance(), t.Context()
 	ledger.StartFinalizing()
 	attempt := must(protocol.DecodeBatch(must(newMemberSigner(t, ledger, 0).SignTransfers(transfer))[0].Encoded)).Operations[0]

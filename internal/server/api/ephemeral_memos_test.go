@@ -27,6 +27,7 @@ func newEphemeralTransfer(network *protocol.Network, number uint64, reader proto
 
 // Nothing shows others that a debtor encrypted a memo for a wrong key, so the creditor must be told and must not accept it.
 func TestNoReceiptShowsThatTheCreditorReadOrAcceptedAnUnreadableMemo(t *testing.T) {
+	t.Parallel()
 	r, ctx := newRemittances(t), t.Context()
 	genesis := must(r.debtor.GetGenesis(ctx))
 	network := protocol.NewNetwork(must(protocol.ParseGenesis(genesis)))
@@ -41,6 +42,7 @@ func TestNoReceiptShowsThatTheCreditorReadOrAcceptedAnUnreadableMemo(t *testing.
 }
 
 func TestReceiptListsTheCreditorAsAMemoSignerOnlyAfterItsAcceptance(t *testing.T) {
+	t.Parallel()
 	r, ctx := newPlainRemittances(t), t.Context()
 	r.StartFinalizing()
 	verifyReceipt := func(id string) *receipt.Receipt {

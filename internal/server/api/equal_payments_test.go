@@ -44,6 +44,7 @@ func finalizeOperation(t *testing.T, ledger *apitest.Ledger, node *apitest.Node,
 }
 
 func TestEqualRowIsRefusedWithoutConsumingItsID(t *testing.T) {
+	t.Parallel()
 	r, first, second := newMessageLedger(t), newFileRow("january"), newFileRow("jan")
 	paid := r.expectState(client.StatusFinal, "")(r.debtor.SubmitTransfer(t.Context(), first, untilTerminal))
 	_, err := r.debtor.SubmitTransfer(t.Context(), second, untilTerminal)
@@ -70,6 +71,7 @@ func TestEqualRowIsRefusedWithoutConsumingItsID(t *testing.T) {
 }
 
 func TestSearchForEqualPaymentsListsRowsAcrossRequestsAndSendsNone(t *testing.T) {
+	t.Parallel()
 	r, first := newMessageLedger(t), newFileRow("a")
 	paid := r.expectState(client.StatusFinal, "")(r.debtor.SubmitTransfer(t.Context(), first, untilTerminal))
 	rows := make([]client.TransferRequest, 1000)
@@ -94,6 +96,7 @@ func TestSearchForEqualPaymentsListsRowsAcrossRequestsAndSendsNone(t *testing.T)
 }
 
 func TestSearchForEqualPaymentsConfirmsNoMemoToAReadOnlyToken(t *testing.T) {
+	t.Parallel()
 	r, first := newMessageLedger(t), newFileRow("a")
 	r.expectState(client.StatusFinal, "")(r.debtor.SubmitTransfer(t.Context(), first, untilTerminal))
 	searchWith := func(scopes ...client.Scope) string {
@@ -108,6 +111,7 @@ func TestSearchForEqualPaymentsConfirmsNoMemoToAReadOnlyToken(t *testing.T) {
 }
 
 func TestEqualRowsThatArePendingAtTwoNodesPayOnce(t *testing.T) {
+	t.Parallel()
 	ledger, rows := apitest.NewLedgerWithSecondary(t), []client.TransferRequest{newFileRow("a"), newFileRow("")}
 	for index, node := range ledger.Nodes {
 		require.Equal(t, client.StatusPending, must(node.Client.SubmitTransfer(t.Context(), rows[index], client.Options{})).Status)
@@ -121,6 +125,7 @@ func TestEqualRowsThatArePendingAtTwoNodesPayOnce(t *testing.T) {
 }
 
 func TestRowIsNotCheckedAcrossAGapInTheHistory(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedgerWithSecondary(t)
 	primary, secondary, first := ledger.Nodes[0], ledger.Nodes[1], newFileRow("a")
 	ledger.StopNode(secondary)
@@ -141,6 +146,7 @@ func TestRowIsNotCheckedAcrossAGapInTheHistory(t *testing.T) {
 }
 
 func TestRowIsCheckedAgainAfterItsApproval(t *testing.T) {
+	t.Parallel()
 	r, row := newMessageLedger(t), newFileRow("b")
 	token := must(r.debtor.CreateToken(t.Context(), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit},
 		Limits: []client.TokenLimit{{Currency: "USD", ApprovalThreshold: "1"}}}))
@@ -154,6 +160,7 @@ func TestRowIsCheckedAgainAfterItsApproval(t *testing.T) {
 }
 
 func TestVersion3TakesOnlyRowsAndReturnsWithStatedIDs(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedgerFrom(t, 2, protocoltest.NewVersion3Fixture(4, 4, 4))
 	ledger.StartFinalizing()
 	r, stated := remittances{Ledger: ledger, t: t, debtor: ledger.Nodes[0].Client, creditor: ledger.Nodes[1].Client}, newFileRow("")
@@ -205,6 +212,7 @@ func (m returningMember) requireReturnedAmount(expected string) {
 }
 
 func TestReturnThatAStoppedNodeHoldsIsRejectedAfterItsResend(t *testing.T) {
+	t.Parallel()
 	m := newReturningMember(t)
 	first := newReturnWithoutReturnID(m.originalID, "2")
 	require.NoError(t, m.submitReturn(1, first))
@@ -216,6 +224,7 @@ func TestReturnThatAStoppedNodeHoldsIsRejectedAfterItsResend(t *testing.T) {
 }
 
 func TestLaggingNodePaysNoFinalReturnOrRowAgain(t *testing.T) {
+	t.Parallel()
 	m := newReturningMember(t)
 	primary, secondary, row := m.Nodes[0], m.Nodes[1], newFileRow("a")
 	deliverCommits := m.WithholdCommits(secondary)
@@ -239,6 +248,7 @@ func TestLaggingNodePaysNoFinalReturnOrRowAgain(t *testing.T) {
 }
 
 func TestReturnWithAStatedIDIsRefusedOnlyAfterAnEqualOneWithoutAReturnID(t *testing.T) {
+	t.Parallel()
 	m := newReturningMember(t)
 	m.payReturn(0, newReturnWithoutReturnID(m.originalID, "1"))
 	m.payReturn(0, newReturn(m.originalID, "0.50"))
@@ -252,6 +262,7 @@ func TestReturnWithAStatedIDIsRefusedOnlyAfterAnEqualOneWithoutAReturnID(t *test
 }
 
 func TestFurtherReturnWaitsForTheBackfillOfTheEarlierOne(t *testing.T) {
+	t.Parallel()
 	m := newReturningMember(t)
 	m.StopNode(m.Nodes[1])
 	m.payReturn(0, newReturnWithoutReturnID(m.originalID, "1"))

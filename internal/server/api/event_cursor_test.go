@@ -23,6 +23,7 @@ func TestCursorThatWouldHideEntriesIsRefused(t *testing.T) {
 }
 
 func TestLatestStreamStartsWithAnIDThatHasData(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	creditor := ledger.Nodes[1]
@@ -41,6 +42,7 @@ func TestLatestStreamStartsWithAnIDThatHasData(t *testing.T) {
 }
 
 func TestStalledUploadsReserveOnlyWhatTheySent(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]

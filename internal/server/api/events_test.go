@@ -26,6 +26,7 @@ func openEvents(t *testing.T, node *apitest.Node, query client.EventQuery) func(
 }
 
 func TestEventsAreGapFreeAndResumeOnAnyNode(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 3)
 	ledger.StartFinalizing()
 	transfers := newTransfers(2400, "memo")
@@ -58,6 +59,7 @@ func TestEventsAreGapFreeAndResumeOnAnyNode(t *testing.T) {
 }
 
 func TestTentativeEventIsReversedBeforeItsReplacement(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	node := ledger.Nodes[0]
 	readEvent := openEvents(t, node, client.EventQuery{IncludeTentative: true})
@@ -77,6 +79,7 @@ func TestTentativeEventIsReversedBeforeItsReplacement(t *testing.T) {
 }
 
 func TestExpiryIsStreamedAndReplayed(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	node, transfer := ledger.Nodes[0], newTransfer("1")
 	transfer.ExpiresAt = time.Now().Add(time.Minute)
@@ -98,6 +101,7 @@ func TestExpiryIsStreamedAndReplayed(t *testing.T) {
 }
 
 func TestStoppedConsumerDelaysNothingAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]

@@ -31,6 +31,7 @@ func TestPaymentOmitsItemsWithoutData(t *testing.T) {
 }
 
 func TestPagesOfExpandingMemosEndEarlyAndLoseNoRow(t *testing.T) {
+	t.Parallel()
 	const transferCount, maxPageSizeBytes = 330, 9 << 20
 	r := newRemittances(t)
 	memo, transfers := compressPayment(`"RmtInf":{"Ustrd":"`+strings.Repeat("a", 32_000)+`"}`), make([]client.TransferRequest, transferCount)

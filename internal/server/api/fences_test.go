@@ -27,6 +27,7 @@ func finalizeTransfer(t *testing.T, ledger *apitest.Ledger, node *apitest.Node, 
 }
 
 func TestRevocationEndsOnlyThePendingTransfersOfItsToken(t *testing.T) {
+	t.Parallel()
 	r, ctx := newPlainRemittances(t), t.Context()
 	node, stolen, own, later := r.Nodes[0], newTransfer("1"), newTransfer("2"), newTransfer("4")
 	must(connectWithToken(t, node, submittingClerk).Client.SubmitTransfer(ctx, stolen, client.Options{}))
@@ -43,6 +44,7 @@ func TestRevocationEndsOnlyThePendingTransfersOfItsToken(t *testing.T) {
 }
 
 func TestRevocationEndsThePendingTransferOfATokenThatOnlyAnotherNodeKnows(t *testing.T) {
+	t.Parallel()
 	ledger, transfer := apitest.NewLedgerWithSecondary(t), newTransfer("1")
 	primary, secondary, earlier := ledger.Nodes[0], ledger.Nodes[1], newTransfer("2")
 	connectWithToken(t, primary, submittingClerk)
@@ -56,6 +58,7 @@ func TestRevocationEndsThePendingTransferOfATokenThatOnlyAnotherNodeKnows(t *tes
 }
 
 func TestRevocationEndsTheCounterLegsOfItsToken(t *testing.T) {
+	t.Parallel()
 	for _, memo := range []string{"", "quote 17"} {
 		r, ctx := newPlainRemittances(t), t.Context()
 		r.StartFinalizing()
@@ -88,6 +91,7 @@ func TestRevocationInAStallFailsUntilItsFenceIsFinal(t *testing.T) {
 }
 
 func TestReservedTransferIsReleasedAtSettleBy(t *testing.T) {
+	t.Parallel()
 	r, ctx, transfer := newRemittances(t), t.Context(), newRemittance()
 	transfer.SettleBy = must(r.debtor.GetNetwork(ctx)).Reference.Time.Add(time.Minute).UTC()
 	transfer.ExpiresAt = transfer.SettleBy.Add(time.Second)
@@ -115,6 +119,7 @@ func TestSettleByIsRefusedBeforeVersion4(t *testing.T) {
 }
 
 func TestErrorForAPastSettleByNamesThatField(t *testing.T) {
+	t.Parallel()
 	r, transfer := newRemittances(t), newRemittance()
 	transfer.SettleBy = r.GetTime().Add(-time.Minute)
 	state, err := r.debtor.SubmitTransfer(t.Context(), transfer, client.Options{})

@@ -9,6 +9,7 @@ import (
 )
 
 func TestReturnMatchesTheReferencesOfAFormat1Memo(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	earlier := newTransfer("10.00")
 	earlier.ID = apitest.FormatUETR(2)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
@@ -51,6 +52,7 @@ func TestNodeGuardsEveryClientsGovernanceActions(t *testing.T) {
 }
 
 func TestMemberCannotVoidTheVotesForAProposalAgainstIt(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]

@@ -56,6 +56,7 @@ func (s governanceSender) activateVersion3() {
 }
 
 func TestNodeRefusesVotesThatRevertALaterKey(t *testing.T) {
+	t.Parallel()
 	sender := newGovernanceSender(t)
 	change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{PaymentKey: protocoltest.NewMember(7).Keys.Payment}}}}
 	sender.submitChange(governance.ActionPropose, change, 0, 1)
@@ -68,6 +69,7 @@ func TestNodeRefusesVotesThatRevertALaterKey(t *testing.T) {
 
 // The update passes no guard, as through a modified node.
 func TestProposedKeyThatIsRegisteredAfterTheProposalDoesNotInvalidateIt(t *testing.T) {
+	t.Parallel()
 	sender, keys := newGovernanceSender(t), protocoltest.NewMember(7).Keys
 	change := &governance.Change{Updates: []governance.MemberUpdate{{Member: "member-003", Update: governance.Update{AdministrationKey: keys.Administration, MemoKey: keys.Memo[0]}}}}
 	sender.submitChange(governance.ActionPropose, change, 0)
@@ -84,6 +86,7 @@ func newKeyReplacement(keyIndex protocol.MemberIndex) *governance.Change {
 }
 
 func TestOpenProposalDoesNotRestoreARevokedKey(t *testing.T) {
+	t.Parallel()
 	for _, replacesAdministrationKey := range []bool{true, false} {
 		t.Run(fmt.Sprint("replaces the administration key: ", replacesAdministrationKey), func(t *testing.T) {
 			sender, change, signer := newGovernanceSenderFrom(t, protocoltest.NewVersion1Fixture(4, 4, 4)), newKeyReplacement(7), protocoltest.GetSigner(7, "administration")
@@ -106,6 +109,7 @@ func TestOpenProposalDoesNotRestoreARevokedKey(t *testing.T) {
 
 // The first update passes no guard, as through a modified node.
 func TestProposedKeyThatTheOldAdministrationKeyRetiredDoesNotReturn(t *testing.T) {
+	t.Parallel()
 	for name, retirement := range map[string]governance.Action{
 		"revocation":  {Type: governance.ActionRevokePaymentKey},
 		"replacement": {Type: governance.ActionUpdate, Update: &governance.Update{PaymentKey: protocoltest.NewMember(8).Keys.Payment}},
@@ -125,6 +129,7 @@ func TestProposedKeyThatTheOldAdministrationKeyRetiredDoesNotReturn(t *testing.T
 }
 
 func TestKeyReplacementOverridesTheOldKeyButNotALaterVote(t *testing.T) {
+	t.Parallel()
 	sender, older, newer := newGovernanceSender(t), newKeyReplacement(7), newKeyReplacement(8)
 	sender.submitChange(governance.ActionPropose, older, 0, 1)
 	sender.submitChange(governance.ActionPropose, newer, 0, 1)

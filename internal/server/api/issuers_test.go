@@ -11,6 +11,7 @@ import (
 )
 
 func TestNetworkReportsTheOutstandingAmount(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedger(t, 1), t.Context()
 	ledger.StartFinalizing()
 	issuer := ledger.Nodes[0].Client

@@ -13,6 +13,7 @@ import (
 )
 
 func TestKnownIDsHaveTheOperationsOfSingleLookups(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	node := ledger.Nodes[0]
 	final, rejected, pending := newTransfer("1"), newTransfer("99999999999"), newTransfer("2")
@@ -40,6 +41,7 @@ func TestKnownIDsHaveTheOperationsOfSingleLookups(t *testing.T) {
 }
 
 func TestStatementIsEqualInBothMediaTypes(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	node, transfer := ledger.Nodes[0], newTransfer("1")
 	transfer.Memo = "Faktura å"

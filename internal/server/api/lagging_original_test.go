@@ -8,6 +8,7 @@ import (
 )
 
 func TestOriginalThatCanStillBePaidIsNotRefusedPermanently(t *testing.T) {
+	t.Parallel()
 	for name, commitUnpaid := range map[string]func(*idScenario, protocol.Operation){
 		"lack of funds": func(s *idScenario, transfer protocol.Operation) {
 			transfer.Amount = uncoveredAmount

@@ -148,6 +148,7 @@ func TestCreditorDoesNotOmitAnUndeterminedID(t *testing.T) {
 }
 
 func TestReturnIgnoresAnotherDebtorsRejectionOfItsUETR(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	r := remittances{Ledger: ledger, t: t, debtor: ledger.Nodes[0].Client, creditor: ledger.Nodes[1].Client}
 	other := protocoltest.NewTransfer(0, 2, 1, uncoveredAmount, 0)

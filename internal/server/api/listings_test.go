@@ -30,6 +30,7 @@ func listAmounts(t *testing.T, node *client.Client, query client.TransferQuery) 
 }
 
 func TestListingsFollowDecisions(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedger(t, 2), t.Context()
 	ledger.StartFinalizing()
 	own, other := ledger.Nodes[0].Client, ledger.Nodes[1].Client
@@ -84,6 +85,7 @@ func TestListingsFollowDecisions(t *testing.T) {
 }
 
 func TestExpiredListingPagesThroughMarkers(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	node := ledger.Nodes[0]
 	var expectedIDs, actualIDs []string
@@ -109,6 +111,7 @@ func TestExpiredListingPagesThroughMarkers(t *testing.T) {
 }
 
 func TestListingHasPendingAndExpiredTransfers(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	node, late := ledger.Nodes[0], newTransfer("2")
 	must(node.Client.SubmitTransfer(t.Context(), newTransfer("1"), client.Options{}))
@@ -128,6 +131,7 @@ func TestListingHasPendingAndExpiredTransfers(t *testing.T) {
 }
 
 func TestBothPartiesListAnExchange(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	debtor, creditor := ledger.Nodes[0].Client, ledger.Nodes[1].Client

@@ -12,6 +12,7 @@ import (
 )
 
 func TestNodeThatLacksAMemoKeyReturnsOnlyAnOriginalThatIsNamedByID(t *testing.T) {
+	t.Parallel()
 	fixture := protocoltest.NewFixture(4, 4, 4)
 	members := fixture.Genesis.Configuration.Members
 	members[0].BIC, members[1].BIC = apitest.DebtorBIC, apitest.CreditorBIC

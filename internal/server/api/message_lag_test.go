@@ -13,6 +13,7 @@ import (
 )
 
 func TestStaleNodeRefusesNoMessageForWhatALaterCheckpointCanAdd(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	for message, node := range map[string]*apitest.Node{
 		formatReturnOf("<OrgnlUETR>" + apitest.FormatUETR(1) + "</OrgnlUETR>"): r.Nodes[1],

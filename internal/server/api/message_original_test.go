@@ -24,6 +24,7 @@ func formatEditedTransfer(number int, replacements ...string) string {
 }
 
 func TestReturnTakesNoEndToEndIDForItsUETR(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	message := formatReturnOf("<OrgnlUETR>" + apitest.FormatUETR(1) + "</OrgnlUETR>")
 	r.expectReport(r.debtor, formatEditedTransfer(2, "E2E-2", iso20022.FormatClearingReference(apitest.FormatUETR(1))), "ACSC: ACSC/")
@@ -34,6 +35,7 @@ func TestReturnTakesNoEndToEndIDForItsUETR(t *testing.T) {
 }
 
 func TestReturnDoesNotTakeAnEarlierPaymentOfAStandingOrder(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	formatOrder := func(number int, date string) string {
 		return formatEditedTransfer(number, fmt.Sprint("E2E-", number), "RENT", "<ChrgBr>", "<IntrBkSttlmDt>"+date+"</IntrBkSttlmDt><ChrgBr>")
@@ -54,6 +56,7 @@ func TestReturnDoesNotTakeAnEarlierPaymentOfAStandingOrder(t *testing.T) {
 }
 
 func TestReturnFindsTheRetryOfARejectedTransaction(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	message := []byte(uetrPattern.ReplaceAllString(formatTransferMessage(1), ""))
 	for _, policy := range []string{client.IncomingClosed, client.IncomingAutomatic} {
@@ -65,6 +68,7 @@ func TestReturnFindsTheRetryOfARejectedTransaction(t *testing.T) {
 }
 
 func TestReturnFindsAnOriginalWithItsDebtorsClearingReference(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatEditedTransfer(1, "</UETR>", "</UETR><ClrSysRef>001</ClrSysRef>"), "ACSC: ACSC/")
 	const identifiers = "<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId><OrgnlClrSysRef>001</OrgnlClrSysRef>"
@@ -73,6 +77,7 @@ func TestReturnFindsAnOriginalWithItsDebtorsClearingReference(t *testing.T) {
 }
 
 func TestMessageDisclosesNoMoreThanItsTokenMayRead(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	createAuthorization := func(node *client.Client) []string {
@@ -93,6 +98,7 @@ func TestMessageDisclosesNoMoreThanItsTokenMayRead(t *testing.T) {
 }
 
 func TestReturnFindsItsOriginalAmongManyWithItsEndToEndID(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	transfers := make([]client.TransferRequest, 150)
@@ -108,6 +114,7 @@ func TestReturnFindsItsOriginalAmongManyWithItsEndToEndID(t *testing.T) {
 }
 
 func TestReturnWithoutAnIDNeedsEachStatedAccountAndAmount(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatEditedTransfer(1, "<ChrgBr>", `<InstdAmt Ccy="SEK">95</InstdAmt><ChrgBr>`), "ACSC: ACSC/")
 	formatReturn := func(reference string) string {
@@ -127,6 +134,7 @@ func TestReturnWithoutAnIDNeedsEachStatedAccountAndAmount(t *testing.T) {
 }
 
 func TestReturnByIDNeedsNoHistoryBeforeItsOriginal(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	creditor := ledger.Nodes[1]
 	ledger.StopNode(creditor)

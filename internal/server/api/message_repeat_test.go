@@ -35,6 +35,7 @@ func TestGroupIsRejectedOnlyIfEveryIDIsKnownToBeUnused(t *testing.T) {
 }
 
 func TestStalledNodeReportsNoRejectionThatARetryMayHaveFollowed(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	r.setPolicy(client.IncomingClosed)
 	message := uetrPattern.ReplaceAllString(formatTransferMessage(1), "")
@@ -46,6 +47,7 @@ func TestStalledNodeReportsNoRejectionThatARetryMayHaveFollowed(t *testing.T) {
 }
 
 func TestRepeatOfARetryMakesNoFurtherAttempt(t *testing.T) {
+	t.Parallel()
 	for name, message := range map[string]string{
 		"closed account": uetrPattern.ReplaceAllString(formatTransferMessage(1), ""), "lack of funds": strings.Replace(formatTransferMessage(1), "10.00", "2000000", 1),
 	} {
@@ -68,6 +70,7 @@ func TestRepeatOfARetryMakesNoFurtherAttempt(t *testing.T) {
 }
 
 func TestPassedDeadlineRefusesOnlyItsUnsentTransaction(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	late := strings.Replace(apitest.FormatCreditTransfer(2), "<ChrgBr>", "<IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt><SttlmTmReq><RjctTm>10:00:00Z</RjctTm></SttlmTmReq><ChrgBr>", 1)
@@ -79,6 +82,7 @@ func TestPassedDeadlineRefusesOnlyItsUnsentTransaction(t *testing.T) {
 }
 
 func TestUnknownTimeZoneRefusesOnlyUnsentTransactions(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	formatMessage := func(offset string, transactions ...string) string {
 		return strings.Replace(apitest.FormatTransferMessage(transactions...), "Z</CreDtTm>", offset+"</CreDtTm><XpryDtTm>2999-01-01T00:00:00</XpryDtTm>", 1)
@@ -91,6 +95,7 @@ func TestUnknownTimeZoneRefusesOnlyUnsentTransactions(t *testing.T) {
 }
 
 func TestNodeDoesNotGuessTheTimeZoneOfADeadline(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	formatMessage := func(offset string, deadline time.Time) string {
 		return strings.Replace(formatTransferMessage(1), "08:00:00Z</CreDtTm>", "08:00:00"+offset+"</CreDtTm><XpryDtTm>"+deadline.Format("2006-01-02T15:04:05")+"</XpryDtTm>", 1)
@@ -103,6 +108,7 @@ func TestNodeDoesNotGuessTheTimeZoneOfADeadline(t *testing.T) {
 }
 
 func TestReferenceWithPaidDerivedIDsServesNoOtherMessage(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	for _, request := range []struct {
 		message        string
@@ -119,6 +125,7 @@ func TestReferenceWithPaidDerivedIDsServesNoOtherMessage(t *testing.T) {
 }
 
 func TestRepeatOnAnotherDayHasTheTimesOfTheFirstRequest(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	// The message was created in 2020.
 	r.expectReport(r.debtor, formatEditedTransfer(1, "<ChrgBr>", "<SttlmTmReq><RjctTm>23:59:59Z</RjctTm></SttlmTmReq><ChrgBr>"), "2020-01-25T23:59:59Z, has passed")

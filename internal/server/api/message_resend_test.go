@@ -17,6 +17,7 @@ import (
 )
 
 func TestReturnWithoutAReturnIDIsNotPaidAgainUnderANewMessageID(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	message := strings.Replace(formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "<RtrId>R1</RtrId>", "", 1)
@@ -28,6 +29,7 @@ func TestReturnWithoutAReturnIDIsNotPaidAgainUnderANewMessageID(t *testing.T) {
 }
 
 func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHas(t *testing.T) {
+	t.Parallel()
 	message := strings.Replace(formatTransferMessage(1), "10.00", "1000005", 1)
 	for name, message := range map[string]string{"stated ID": message, "derived ID": uetrPattern.ReplaceAllString(message, "")} {
 		t.Run(name, func(t *testing.T) {
@@ -50,6 +52,7 @@ func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHas(t *testing.T) 
 }
 
 func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHasChangedIt(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	submitMessage := func(messageID, amount string) (client.MessageReport, error) {
 		message := strings.NewReplacer("<MsgId>M1", "<MsgId>"+messageID, "10.00", amount).Replace(formatTransferMessage(1))
@@ -63,6 +66,7 @@ func TestMessageRetriesATransactionOnceAlsoAfterAnotherMessageHasChangedIt(t *te
 }
 
 func TestMessageRetriesATransactionOnceWhateverItsCreationTimeAndBusinessHeader(t *testing.T) {
+	t.Parallel()
 	message := strings.Replace(formatTransferMessage(1), "10.00", "1000005", 1)
 	for name, message := range map[string]string{"stated ID": message, "derived ID": uetrPattern.ReplaceAllString(message, "")} {
 		t.Run(name, func(t *testing.T) {
@@ -87,6 +91,7 @@ func TestMessageRetriesATransactionOnceWhateverItsCreationTimeAndBusinessHeader(
 }
 
 func TestEndToEndIDWithAnAttributeIsFoundBySearchesAndReturns(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	r.expectReport(r.debtor, formatEditedTransfer(2, "<EndToEndId>E2E-2", `<EndToEndId xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="Max35Text">E2E-1`), "ACSC: ACSC/")
@@ -95,6 +100,7 @@ func TestEndToEndIDWithAnAttributeIsFoundBySearchesAndReturns(t *testing.T) {
 }
 
 func TestConcurrentResendsOfAReturnWithoutAReturnIDPayOnce(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	debtor, creditor := ledger.Nodes[0], ledger.Nodes[1]
 	finalizeOperation := func(node *apitest.Node, id string) {

@@ -107,6 +107,7 @@ func (r remittances) reconcileStatement(member int, from time.Time, expectedBala
 }
 
 func TestMessagesLeadToStatementsThatReconcile(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.reconcileStatement(0, time.Time{}, "1000000.00")
 	r.setPolicy(client.IncomingRequireAcceptance)
@@ -140,6 +141,7 @@ func TestMessagesLeadToStatementsThatReconcile(t *testing.T) {
 }
 
 func TestMessageThatCannotBeHonoredSendsNothing(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	const agent = "<FinInstnId><BICFI>DEUTDEFF</BICFI></FinInstnId>"
@@ -178,6 +180,7 @@ func TestMessageThatCannotBeHonoredSendsNothing(t *testing.T) {
 }
 
 func TestReturnOfAUETRThatTwoDebtorsUsedNeedsTheDebtor(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	imitation := newRemittance()
 	imitation.ID, imitation.Amount, imitation.Memo, imitation.Payment = apitest.FormatUETR(1), "10", "", newPaymentDetails()
@@ -205,6 +208,7 @@ func TestMessageStatusSaysWhetherTheNodeContinues(t *testing.T) {
 }
 
 func TestStatementMessageHasEveryStep(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	transfers := make([]client.TransferRequest, 450)
 	for index := range transfers {
@@ -221,6 +225,7 @@ func TestStatementMessageHasEveryStep(t *testing.T) {
 }
 
 func TestTransferMessageNeverContradictsTheLedger(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	memo := must(must(must(iso20022.Parse([]byte(formatTransferMessage(1)))).GetPayment(0)).EncodeMemo())
 	for _, test := range []struct{ old, replacement, expected string }{
@@ -239,6 +244,7 @@ func TestTransferMessageNeverContradictsTheLedger(t *testing.T) {
 }
 
 func TestExpiredReturnIsPaidOnlyByARetry(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
 	message := apitest.FormatReturnMessage(apitest.FormatReturn("R1", 1, "4.00"))

@@ -17,6 +17,7 @@ func hasSample(node *apitest.Node, sample string) bool {
 }
 
 func TestFailingPaymentsAppearInMetrics(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]

@@ -14,6 +14,7 @@ import (
 )
 
 func TestNoteConsumesItsIDWithoutAnApprovalOrAnEvent(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node, id, wait := ledger.Nodes[0], uuid.NewString(), client.Options{Wait: true}

@@ -31,6 +31,7 @@ func TestReturnWithoutAnIDWaitsForATransferBeyondTheCheckpoint(t *testing.T) {
 }
 
 func TestReturnFindsAnOriginalBeyondTheCheckpoint(t *testing.T) {
+	t.Parallel()
 	for _, element := range []string{"OrgnlUETR", "OrgnlEndToEndId"} {
 		t.Run(element, func(t *testing.T) {
 			t.Parallel()
@@ -54,6 +55,7 @@ func TestRecallFindsAnOriginalBeyondTheCheckpoint(t *testing.T) {
 }
 
 func TestUnknownIDOfAnOriginalNeedsNoMemoScope(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	creditor, id := r.Nodes[1], apitest.FormatUETR(1)
 	authorization := "Bearer " + must(creditor.Client.CreateToken(t.Context(), client.TokenRequest{Name: "gateway", Scopes: []client.Scope{client.ScopeSubmit}})).Secret

@@ -73,6 +73,7 @@ func TestInvalidPaymentNamesItsField(t *testing.T) {
 }
 
 func TestSearchFindsATransferByEachReference(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	report := r.expectReport(r.debtor, strings.Replace(formatTransferMessage(3), "E2E-3", "E2E-1", 1), "ACSC:")
 	first, second, third := apitest.FormatUETR(1), apitest.FormatUETR(2), apitest.FormatUETR(3)
@@ -108,6 +109,7 @@ func TestSearchFindsAnOwnPendingTransferByID(t *testing.T) {
 }
 
 func TestMessagesAndSearchesObeyTheToken(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	newClient := func(request client.TokenRequest) *client.Client {
 		token := must(r.debtor.CreateToken(t.Context(), request))

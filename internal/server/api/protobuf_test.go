@@ -149,6 +149,7 @@ func TestProtobufDefectFailsOnlyItsItemAsInJSON(t *testing.T) {
 }
 
 func TestProtobufRequestIsRefusedAsInJSON(t *testing.T) {
+	t.Parallel()
 	node, transfer := apitest.NewLedger(t, 2).Nodes[0], newTransfer("1")
 	jsonStart, protobufStart := `{"transfers":[`+encodeJSON(transfer), must(protobuf.AppendItem(nil, &transfer))
 	for jsonEnd, protobufEnd := range map[string][]byte{

@@ -28,6 +28,7 @@ func newTransfers(count int, memo string) []client.TransferRequest {
 }
 
 func TestLedgerPagesReproduceTheLogRoot(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0].Client
@@ -49,6 +50,7 @@ func TestLedgerPagesReproduceTheLogRoot(t *testing.T) {
 }
 
 func TestReceiptsAndConsistencyProofVerify(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0].Client
@@ -69,6 +71,7 @@ func TestReceiptsAndConsistencyProofVerify(t *testing.T) {
 }
 
 func TestStatementPagesReconcile(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	debtor, creditor := ledger.Nodes[0].Client, ledger.Nodes[1]

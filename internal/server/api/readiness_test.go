@@ -89,6 +89,7 @@ func TestUnreadyNodeGivesNoPermanentErrorFromItsState(t *testing.T) {
 }
 
 func TestReadyNodeGivesNoPermanentErrorFromAnOldCheckpoint(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedgerAt(t, 1, time.Now().Add(-20*time.Second))
 	node, transfer := ledger.Nodes[0], newTransfer("1")
 	transfer.Creditor = "admitted-later"

@@ -45,6 +45,7 @@ func declineBesideReleasedNode(t *testing.T, node *apitest.Node, approvalID stri
 }
 
 func TestNodeOfTheLastReleaseCannotConfirmADecline(t *testing.T) {
+	t.Parallel()
 	node, transfer := apitest.NewLedgerWithSecondary(t).Nodes[0], newTransfer("5")
 	secret, approvalID := approvePayment(t, node, transfer)
 	err := declineBesideReleasedNode(t, node, approvalID)

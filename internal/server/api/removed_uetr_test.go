@@ -18,6 +18,7 @@ import (
 func removeUETRs(text string) string { return uetrPattern.ReplaceAllString(text, "") }
 
 func TestPaidMessageWithRemovedUETRsSendsNothing(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	status, body := postMessage(r.Nodes[0], "reference=17&wait=final", formatTransferMessage(2))
 	require.Equal(t, http.StatusOK, status, body)
@@ -36,6 +37,7 @@ func TestPaidMessageWithRemovedUETRsSendsNothing(t *testing.T) {
 }
 
 func TestNewTransactionWithoutAUETRIsPaid(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	paid, unfunded := apitest.FormatCreditTransfer(1), strings.Replace(apitest.FormatCreditTransfer(2), "10.00", "2000000.00", 1)
 	for _, request := range []struct{ query, message string }{
@@ -72,6 +74,7 @@ func formatEqualTransaction(number int) string {
 }
 
 func TestRetryDoesNotPayATransactionWithARemovedUETR(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	unfunded := removeUETRs(strings.Replace(apitest.FormatCreditTransfer(2), "10.00", "2000000.00", 1))
 	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1), unfunded)
@@ -83,6 +86,7 @@ func TestRetryDoesNotPayATransactionWithARemovedUETR(t *testing.T) {
 }
 
 func TestStatedUETRDoesNotHideAnEqualTransactionWithARemovedOne(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	first, second := formatEqualTransaction(1), formatEqualTransaction(2)
 	expectMessageStatus(t, r.Nodes[0], "wait=final", apitest.FormatTransferMessage(first, second), http.StatusOK)
@@ -93,6 +97,7 @@ func TestStatedUETRDoesNotHideAnEqualTransactionWithARemovedOne(t *testing.T) {
 }
 
 func TestRemovedUETRIsDetectedInAFormat1Memo(t *testing.T) {
+	t.Parallel()
 	fixture := protocoltest.NewVersion3Fixture(4, 4, 4)
 	members := fixture.Genesis.Configuration.Members
 	members[0].BIC, members[1].BIC = apitest.DebtorBIC, apitest.CreditorBIC
@@ -111,6 +116,7 @@ func TestRemovedUETRIsDetectedInAFormat1Memo(t *testing.T) {
 }
 
 func TestPendingMessageWithARemovedUETRIsPaidOnce(t *testing.T) {
+	t.Parallel()
 	ledger := newSecondaryMessageLedger(t)
 	expectMessageStatus(t, ledger.Nodes[0], "", formatTransferMessage(1), http.StatusAccepted)
 	ledger.StartFinalizing()
@@ -119,6 +125,7 @@ func TestPendingMessageWithARemovedUETRIsPaidOnce(t *testing.T) {
 }
 
 func TestDamagedMessageIsNotRejectedAsAGroupIfItWasPaidWithUETRs(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	damaged := removeUETRs(strings.Replace(formatTransferMessage(1), "CLRG", "COVE", 1))
 	expectMessageStatus(t, r.Nodes[0], "reference=17", damaged, http.StatusOK)
@@ -127,6 +134,7 @@ func TestDamagedMessageIsNotRejectedAsAGroupIfItWasPaidWithUETRs(t *testing.T) {
 }
 
 func TestRemovedUETRIsDetectedBehindManyRejectedTransactions(t *testing.T) {
+	t.Parallel()
 	for name, numberStep := range map[string]int{"distinct EndToEndIds": 1, "one EndToEndId": 0} {
 		t.Run(name, func(t *testing.T) {
 			r := newMessageLedger(t)
@@ -150,6 +158,7 @@ func TestRemovedUETRIsDetectedBehindManyRejectedTransactions(t *testing.T) {
 }
 
 func TestRemovedUETRIsDetectedAmongManyPaidTransactionsWithItsEndToEndID(t *testing.T) {
+	t.Parallel()
 	r := newMessageLedger(t)
 	transactions := []string{strings.Replace(formatEqualTransaction(1), "Salary", "Bonus", 1)}
 	for number := 2; number <= 150; number++ {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRetryIsFoundAndBookedUnderItsUETR(t *testing.T) {
+	t.Parallel()
 	r, ctx, uetr := newMessageLedger(t), t.Context(), apitest.FormatUETR(1)
 	r.expectReport(r.debtor, apitest.FormatTransferMessage(strings.Replace(apitest.FormatCreditTransfer(1), "10.00", "1000001.00", 1)), "RJCT: RJCT/AM04")
 	funding := newRemittance()

@@ -12,6 +12,7 @@ import (
 )
 
 func TestResentReturnWithoutAReturnIDIsNotRejectedAsAGroup(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	debtor, creditor := ledger.Nodes[0], ledger.Nodes[1]
 	getOriginal := func() client.Operation {

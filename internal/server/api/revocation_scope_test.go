@@ -41,6 +41,7 @@ func revokeWhileFinalizing(t *testing.T, ledger *apitest.Ledger, node *apitest.N
 }
 
 func TestRevocationEndsATokenThatOnlyAnotherNodeKnows(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
 	ledger.StartFinalizing()
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
@@ -55,6 +56,7 @@ func TestRevocationEndsATokenThatOnlyAnotherNodeKnows(t *testing.T) {
 }
 
 func TestTransferWithTheIDOfARevocationNeitherRevokesNorPreventsIt(t *testing.T) {
+	t.Parallel()
 	ledger, clerk := newPartitionedMember(t)
 	ledger.StartFinalizing()
 	transfer := newTransfer("1")
@@ -87,6 +89,7 @@ func TestSyncingNodeDoesNotAssumeThatItIsTheOnlyOne(t *testing.T) {
 }
 
 func TestOnlyNodePutsARevocationOnTheLedger(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedger(t, 1), t.Context()
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
@@ -120,10 +123,12 @@ func revokeInHistoryGap(t *testing.T, ledger *apitest.Ledger) *client.Client {
 }
 
 func TestFenceInAHistoryGapRevokesItsToken(t *testing.T) {
+	t.Parallel()
 	assertCode(t, client.CodeUnauthenticated, sendPayment(t, revokeInHistoryGap(t, apitest.NewLedgerWithSecondary(t))))
 }
 
 func TestRevocationInAHistoryGapIsNotTakenForAbsent(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion3Fixture(4, 4, 4)), t.Context()
 	secondary, clerk := ledger.Nodes[1], revokeInHistoryGap(t, ledger)
 	assertCode(t, client.CodeUnavailable, getError(clerk.CreateToken(ctx, client.TokenRequest{Name: "successor", Scopes: clerkRequest.Scopes})))
@@ -150,6 +155,7 @@ func TestNodeThatCouldMissARevocationServesNoMemoToANamedToken(t *testing.T) {
 }
 
 func TestRevocationEndsAWaitingLookUp(t *testing.T) {
+	t.Parallel()
 	for _, revokingIndex := range []int{0, 1} {
 		ledger := apitest.NewLedgerWithSecondary(t)
 		ledger.StartFinalizing()
@@ -181,6 +187,7 @@ func TestMarkerUnderTheIDOfARevocationDoesNotHideIt(t *testing.T) {
 }
 
 func TestNodeWithAHistoryGapRevokesATokenThatOnlyAnotherNodeKnows(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedgerWithSecondary(t)
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
 	connectWithToken(t, primary, clerkRequest)

@@ -29,6 +29,7 @@ func requireSearchStatuses(t *testing.T, expected string, node *apitest.Node) {
 }
 
 func TestSearchByEndToEndIDFindsPendingAndExpiredTransfers(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	debtor := ledger.Nodes[0]
 	finalizeUntil := func(expected client.Status, transfer client.TransferRequest) {
@@ -59,6 +60,7 @@ func TestSearchByEndToEndIDFindsPendingAndExpiredTransfers(t *testing.T) {
 }
 
 func TestRecallOfAnUnpaidTransferDoesNotTakeAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	debtor := ledger.Nodes[0]
 	paid := submitStandingOrder(t, ledger, debtor, 30*time.Minute)
@@ -84,6 +86,7 @@ func TestRecallOfAnUnpaidTransferDoesNotTakeAnEarlierOne(t *testing.T) {
 }
 
 func TestReturnWithoutAnEndToEndIDIsAskedForAnID(t *testing.T) {
+	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatEditedTransfer(1, "E2E-1</EndToEndId>", "NOTPROVIDED</EndToEndId><TxId>T1</TxId>"), "ACSC: ACSC/")
 	const identifiers = "<OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId><OrgnlTxId>T1</OrgnlTxId>"

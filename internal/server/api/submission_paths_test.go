@@ -10,6 +10,7 @@ import (
 
 // One payment needs an approval, lacks funds, is retried and reserved, and exhausts the daily limit.
 func TestConcurrentTransfersAndMessagesFollowEveryPaymentRule(t *testing.T) {
+	t.Parallel()
 	for name, path := range map[string]struct {
 		sendPayment                func(node *apitest.Node, number int) string
 		reservedText, acceptedText string

@@ -73,6 +73,7 @@ func sendRequest(node *apitest.Node, method, path, body string, headers ...strin
 func encodeJSON(value any) string { return string(must(json.Marshal(value))) }
 
 func TestTransferPassesThroughEveryStatus(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 3)
 	debtor := ledger.Nodes[0]
 	transfer := newTransfer("12.5")
@@ -102,6 +103,7 @@ func TestTransferPassesThroughEveryStatus(t *testing.T) {
 }
 
 func TestLedgerRejectsMissingAccountsAndFunds(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	unknownAccount := newTransfer("1")
@@ -264,6 +266,7 @@ func TestLookupWaitsForAnUnseenTransfer(t *testing.T) {
 }
 
 func TestOpenIssueRedeemAndExchange(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	issuer, counterparty, ctx := ledger.Nodes[0].Client, ledger.Nodes[1].Client, t.Context()

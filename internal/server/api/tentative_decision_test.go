@@ -31,6 +31,7 @@ func TestDecisionOnAnUncommittedReservationIsTentative(t *testing.T) {
 }
 
 func TestTentativeDecisionOmitsTheMemoOfAnotherEntryAtItsPosition(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	debtor, creditor := ledger.Nodes[0], ledger.Nodes[1]
 	policy := ledger.CommitOperations(protocoltest.NewPolicy(1, 1, protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 3600}))[0]

@@ -22,6 +22,7 @@ func newPartitionedMember(t *testing.T) (_ *apitest.Ledger, clerk *client.Client
 }
 
 func TestRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
+	t.Parallel()
 	ledger, clerk := newPartitionedMember(t)
 	ledger.StartFinalizing()
 	require.Equal(t, client.StatusFinal, must(clerk.SubmitTransfer(t.Context(), newRemittance(), untilTerminal)).Status)
@@ -58,6 +59,7 @@ func TestRevocationIsNotConfirmedBeforeItIsFinal(t *testing.T) {
 }
 
 func TestRevocationThroughTheLedgerEndsAnOpenEventStream(t *testing.T) {
+	t.Parallel()
 	ledger, clerk := newPartitionedMember(t)
 	ledger.StartFinalizing()
 	primary, ctx := ledger.Nodes[0].Client, t.Context()
@@ -76,6 +78,7 @@ func TestRevocationThroughTheLedgerEndsAnOpenEventStream(t *testing.T) {
 }
 
 func TestTokenListShowsARevocationThroughTheLedger(t *testing.T) {
+	t.Parallel()
 	ledger, _ := newPartitionedMember(t)
 	ledger.StartFinalizing()
 	must(ledger.Nodes[0].Client.RevokeToken(t.Context(), "clerk"))

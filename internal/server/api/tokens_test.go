@@ -74,6 +74,7 @@ func listPaymentMethods(t *testing.T, ledger *apitest.Ledger, payer *client.Clie
 }
 
 func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	root, ctx := ledger.Nodes[0].Client, t.Context()
@@ -103,6 +104,7 @@ func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
 }
 
 func TestApprovalCoversOnlyItsContentAndDailyLimitIsExactUnderConcurrency(t *testing.T) {
+	t.Parallel()
 	node, ctx := apitest.NewLedger(t, 1).Nodes[0], t.Context()
 	payer, transfer := connectWithLimit(t, node, client.TokenLimit{Daily: "20", ApprovalThreshold: "1"}), newTransfer("2")
 	assertCode(t, client.CodeApprovalRequired, getError(payer.SubmitTransfer(ctx, transfer, client.Options{})))

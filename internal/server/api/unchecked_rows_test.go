@@ -17,6 +17,7 @@ import (
 )
 
 func TestRowThatIsPendingAtTheActivationDoesNotPayAfterItsVariant(t *testing.T) {
+	t.Parallel()
 	for _, restartsAgain := range []bool{false, true} {
 		ledger := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4))
 		primary, stopped := ledger.Nodes[0], ledger.AddRestartableNode()

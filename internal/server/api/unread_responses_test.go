@@ -56,6 +56,7 @@ func readGauge(t *testing.T, node *apitest.Node, name string) int {
 }
 
 func TestUnreadResponsesWithoutATokenAreBounded(t *testing.T) {
+	t.Parallel()
 	for _, path := range []string{"/v1/status", "/healthz", "/openapi.json", "/metrics", "/console/", "/unknown"} {
 		t.Run(path, func(t *testing.T) {
 			node := apitest.NewLedger(t, 1).Nodes[0]
@@ -71,6 +72,7 @@ func TestUnreadResponsesWithoutATokenAreBounded(t *testing.T) {
 }
 
 func TestUnreadResponsesToMalformedRequestsAreBounded(t *testing.T) {
+	t.Parallel()
 	node := apitest.NewLedger(t, 1).Nodes[0]
 	for range 200 {
 		sendUnreadRequests(t, node, "/healthz", 2, "connection", "close") // net/http responds without the handler.
@@ -79,6 +81,7 @@ func TestUnreadResponsesToMalformedRequestsAreBounded(t *testing.T) {
 }
 
 func TestUnreadResponsesOfATokenBlockNeitherPaymentsNorItsRevocation(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]

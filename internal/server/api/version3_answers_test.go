@@ -21,6 +21,7 @@ func requireVersion3Revocation(t *testing.T, err error) {
 }
 
 func TestRevocationInVersion3DoesNotSucceedWhilePaymentsCanPay(t *testing.T) {
+	t.Parallel()
 	ledger, ctx, transfer := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)), t.Context(), newTransfer("1")
 	node := ledger.Nodes[0]
 	clerk := connectWithToken(t, node, submittingClerk).Client
@@ -38,6 +39,7 @@ func TestRevocationInVersion3DoesNotSucceedWhilePaymentsCanPay(t *testing.T) {
 }
 
 func TestMessageWithADeadlineIsRefusedUntilVersion4(t *testing.T) {
+	t.Parallel()
 	fixture := protocoltest.NewVersion3Fixture(4, 4, 4)
 	members := fixture.Genesis.Configuration.Members
 	members[0].BIC, members[1].BIC = apitest.DebtorBIC, apitest.CreditorBIC

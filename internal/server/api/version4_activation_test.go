@@ -32,6 +32,7 @@ func (r callbackReader) Read(buffer []byte) (int, error) {
 }
 
 func TestRowBuiltInVersion3AndAdmittedInVersion4DoesNotPayAfterItsVariant(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4))
 	node, row, unrelated, variant, later := ledger.Nodes[0], newFileRow(""), newFileRow(""), newFileRow("january"), newRemittance()
 	unrelated.Amount = "7.77"
@@ -55,6 +56,7 @@ func TestRowBuiltInVersion3AndAdmittedInVersion4DoesNotPayAfterItsVariant(t *tes
 }
 
 func TestVariantDoesNotPayAfterAVersion3RowThatFollowedItsCheck(t *testing.T) {
+	t.Parallel()
 	for _, sharesBlock := range []bool{false, true} {
 		ledger := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4))
 		node, row, variant, unequal := ledger.Nodes[0], newFileRow(""), newFileRow("january"), newFileRow("january")
@@ -86,6 +88,7 @@ func newVersion3Remittances(t *testing.T) remittances {
 }
 
 func TestPlainTransferInTransitAtTheActivationPaysAfterARowWithItsAmount(t *testing.T) {
+	t.Parallel()
 	r, ctx := newVersion3Remittances(t), t.Context()
 	node, own, named, row := r.Nodes[0], newTransfer("100"), newTransfer("100"), newFileRow("january")
 	must(node.Client.SubmitTransfer(ctx, own, client.Options{}))
@@ -114,6 +117,7 @@ func delayVersion4Batch(ledger *apitest.Ledger) *protocol.Batch {
 }
 
 func TestPlainTransfersPayAtANodeThatHoldsARowOfVersion3(t *testing.T) {
+	t.Parallel()
 	r, ctx := newVersion3Remittances(t), t.Context()
 	stopped, row, variant, earlier, later := r.AddRestartableNode(), newFileRow(""), newFileRow("january"), newTransfer("100"), newTransfer("100")
 	must(stopped.Client.SubmitTransfers(ctx, []client.TransferRequest{row, earlier}, client.Options{}))
@@ -145,6 +149,7 @@ func newDebtorSigner(t *testing.T, node *apitest.Node) *client.Signer {
 }
 
 func TestRevocationEndsOnlyItsTokensOperationsOfVersion3(t *testing.T) {
+	t.Parallel()
 	for _, isSignedAgain := range []bool{false, true} {
 		r, ctx := newVersion3Remittances(t), t.Context()
 		stopped, otherRequest := r.AddRestartableNode(), submittingClerk
@@ -177,6 +182,7 @@ func TestRevocationEndsOnlyItsTokensOperationsOfVersion3(t *testing.T) {
 }
 
 func TestSignerOfVersion3PaysAfterARevocation(t *testing.T) {
+	t.Parallel()
 	r, ctx := newVersion3Remittances(t), t.Context()
 	signer := newDebtorSigner(t, r.Nodes[0])
 	connectWithToken(t, r.Nodes[0], submittingClerk)
@@ -191,6 +197,7 @@ func TestSignerOfVersion3PaysAfterARevocation(t *testing.T) {
 }
 
 func TestRevocationEndsCounterLegsOfVersion3(t *testing.T) {
+	t.Parallel()
 	r, ctx := newVersion3Remittances(t), t.Context()
 	stolen, later := newOffer(""), newOffer("")
 	stolen.CounterLeg = must(connectWithToken(t, r.Nodes[0], submittingClerk).Client.SignCounterLeg(ctx, stolen))
@@ -204,6 +211,7 @@ func TestRevocationEndsCounterLegsOfVersion3(t *testing.T) {
 }
 
 func TestRevocationEndsExchangesOfVersion3(t *testing.T) {
+	t.Parallel()
 	r, ctx := newVersion3Remittances(t), t.Context()
 	stolen, later := newOffer(""), newOffer("")
 	stolen.CounterLeg, later.CounterLeg = must(r.debtor.SignCounterLeg(ctx, stolen)), must(r.debtor.SignCounterLeg(ctx, later))
@@ -219,6 +227,7 @@ func TestRevocationEndsExchangesOfVersion3(t *testing.T) {
 }
 
 func TestRevocationIsConfirmedOnlyOnceNoOperationOfVersion3CanPay(t *testing.T) {
+	t.Parallel()
 	ledger, ctx := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)), t.Context()
 	node := ledger.Nodes[0]
 	clerk := connectWithToken(t, node, submittingClerk).Client
@@ -235,6 +244,7 @@ func TestRevocationIsConfirmedOnlyOnceNoOperationOfVersion3CanPay(t *testing.T) 
 }
 
 func TestSignerOfVersion3PaysAfterARowWithItsAmount(t *testing.T) {
+	t.Parallel()
 	r, ctx := newVersion3Remittances(t), t.Context()
 	signer := newDebtorSigner(t, r.Nodes[0])
 	r.CommitActivation(protocol.Version4)
@@ -249,6 +259,7 @@ func TestSignerOfVersion3PaysAfterARowWithItsAmount(t *testing.T) {
 }
 
 func TestSignerOfVersion3DoesNotPayAfterACutoff(t *testing.T) {
+	t.Parallel()
 	fixture := protocoltest.NewVersion3Fixture(5, 5, 5)
 	member := fixture.Genesis.Configuration.Members[0]
 	member.IsProducer, member.IsSigner = false, false
@@ -262,6 +273,7 @@ func TestSignerOfVersion3DoesNotPayAfterACutoff(t *testing.T) {
 }
 
 func TestTransferOfVersion3ReturnsItsAmountToTheDailyLimit(t *testing.T) {
+	t.Parallel()
 	r, ctx := newVersion3Remittances(t), t.Context()
 	node, earlier, later := r.Nodes[0], newTransfer("30"), newTransfer("50")
 	earlier.CreditAccount, later.CreditAccount = "unknown", "unknown"
@@ -285,6 +297,7 @@ func newFutureDatedTransfer() client.TransferRequest {
 }
 
 func TestTransferOfVersion3WithAFutureDatedIDGetsItsOutcome(t *testing.T) {
+	t.Parallel()
 	for expected, downtime := range map[client.Status]time.Duration{client.StatusFinal: 0, client.StatusExpired: 2 * time.Hour} {
 		r, ctx := newVersion3Remittances(t), t.Context()
 		stopped, transfer := r.AddRestartableNode(), newFutureDatedTransfer()

@@ -14,12 +14,13 @@ import (
 )
 
 func TestCommandsDecideRecallAndReturn(t *testing.T) {
+	t.Parallel()
 	const original, recallID = " member-000/" + transferID, "8a562c67-ca16-48ba-b074-000000000002"
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	selectNode := func(index int) {
 		startProxy(t, ledger.Nodes[index].Handler.ServeHTTP)
-		t.Setenv("LINDQVIST_API_TOKEN", ledger.Nodes[index].Token)
+		setAPIToken(t, ledger.Nodes[index].Token)
 	}
 	selectNode(1)
 	expectOutput(t, "account policy usd --incoming require_acceptance --decision-timeout 1h", "final")
@@ -51,11 +52,12 @@ func TestCommandsDecideRecallAndReturn(t *testing.T) {
 }
 
 func TestCommandsDecideSeveralTransfersByBIC(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	ledger.StartFinalizing()
 	selectNode := func(index int) {
-		t.Setenv("LINDQVIST_API_URL", ledger.Nodes[index].URL)
-		t.Setenv("LINDQVIST_API_TOKEN", ledger.Nodes[index].Token)
+		setAPIURL(t, ledger.Nodes[index].URL)
+		setAPIToken(t, ledger.Nodes[index].Token)
 	}
 	paymentPath := filepath.Join(t.TempDir(), "payment.json")
 	requireValue(0, os.WriteFile(paymentPath, encodeRequest(newPartyData(7)), 0o600))
@@ -87,7 +89,7 @@ func TestDecisionWithAnUnknownOutcomeIsNotReportedAsFailed(t *testing.T) {
 		_, _ = io.WriteString(writer, `{"results":[{"error":{"status":410,"code":"history_pruned","position":7}},{"error":{"status":422,"code":"invalid_field"}}]}`)
 	}))
 	defer node.Close()
-	t.Setenv("LINDQVIST_API_URL", node.URL)
-	t.Setenv("LINDQVIST_API_TOKEN", "token")
+	setAPIURL(t, node.URL)
+	setAPIToken(t, "token")
 	expectError(t, "transfer accept --id "+transferID+" member-000/"+apitest.FormatUETR(0)+" member-000/"+apitest.FormatUETR(1), "not every outcome is known; repeat the command with --id "+transferID)
 }

@@ -9,6 +9,7 @@ import (
 )
 
 func TestCancelledIDIsPaidOnlyUnderItsRetryID(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizing()
 	const transfer = "transfer --from usd --to member-001/usd --amount 1 --currency USD --id "
 	retryID := protocol.DeriveRetryID(uuid.MustParse(transferID)).String()

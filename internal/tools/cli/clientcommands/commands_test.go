@@ -37,7 +37,7 @@ func runCommandWithStreams(t *testing.T, line string, stdin io.Reader, stderr io
 	root.SetOut(&output)
 	root.SetIn(stdin)
 	root.SetErr(stderr)
-	root.SetArgs(strings.Split(line, " "))
+	root.SetArgs(addConnectionFlags(t, root, strings.Split(line, " ")))
 	err := root.ExecuteContext(t.Context())
 	return output.String(), err
 }
@@ -76,7 +76,7 @@ func startLedger(t *testing.T, nodeCount int) *apitest.Ledger {
 // connectLedger points the commands to the first node of ledger.
 func connectLedger(t *testing.T, ledger *apitest.Ledger) *apitest.Ledger {
 	startProxy(t, ledger.Nodes[0].Handler.ServeHTTP) // The node's own server waits at shutdown for connections that a command left unused.
-	t.Setenv("LINDQVIST_API_TOKEN", ledger.Nodes[0].Token)
+	setAPIToken(t, ledger.Nodes[0].Token)
 	return ledger
 }
 
@@ -113,6 +113,7 @@ func TestTransferToReceiptAndStatement(t *testing.T) {
 }
 
 func TestEmptyValuesAreRefused(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizing()
 	const transfer = "transfer --from usd --to member-001/usd --amount 1 --currency USD"
 	expectError(t, transfer+" --id=", "--id is empty")
@@ -131,6 +132,7 @@ func TestCSVStatementOfAStalledNodeWarns(t *testing.T) {
 }
 
 func TestAccountCommands(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizing()
 	expectOutput(t, "account open reserve --currency USD", "Status: final")
 	expectOutput(t, "account issue reserve --amount 10 --currency USD", "To: member-000/reserve")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestEventsPrintsItsStartCursorAndOutlastsAnOutage(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1)
 	const failedConnectionCount = 5
 	var connectionCount atomic.Int64
@@ -32,6 +33,7 @@ func TestEventsPrintsItsStartCursorAndOutlastsAnOutage(t *testing.T) {
 }
 
 func TestEventsThatStartsInAGapWaitsForTheBackfill(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1)
 	const refusedConnectionCount = 5
 	var connectionCount atomic.Int64

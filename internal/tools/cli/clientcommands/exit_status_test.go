@@ -19,6 +19,7 @@ func expireTransfer(ledger *apitest.Ledger, id string) {
 }
 
 func TestExpiredTransferFailsTheCommand(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	const transfer = "transfer --from usd --to member-001/usd --amount 1 --currency USD --id " + transferID
 	expectOutput(t, transfer+" --no-wait", "Status: pending")

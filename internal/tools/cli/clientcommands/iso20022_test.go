@@ -10,10 +10,11 @@ import (
 
 func selectNode(t *testing.T, node *apitest.Node) {
 	startProxy(t, node.Handler.ServeHTTP)
-	t.Setenv("LINDQVIST_API_TOKEN", node.Token)
+	setAPIToken(t, node.Token)
 }
 
 func TestMessagePaysOnceThroughTheAPIAndTheCommand(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	ledger.StartFinalizingEverySlot()
 	withoutUETR := strings.Replace(apitest.FormatCreditTransfer(2), "<UETR>"+apitest.FormatUETR(2)+"</UETR>", "", 1)
@@ -41,6 +42,7 @@ func TestMessagePaysOnceThroughTheAPIAndTheCommand(t *testing.T) {
 }
 
 func TestTransferCarriesAPaymentFile(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizing()
 	send := "transfer --from usd --to member-001/usd --amount 5 --currency USD --id " + transferID + " --payment "
 	expectError(t, send+writeFile(t, "payment.json", []byte(`{"debitor": {}}`)), "debitor")

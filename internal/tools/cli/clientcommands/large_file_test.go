@@ -49,6 +49,7 @@ func startLimitingProxy(t *testing.T, node *apitest.Node) *atomic.Int64 {
 }
 
 func TestIndependentRowsPassADefaultProxyWithoutWaiting(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	startLimitingProxy(t, ledger.Nodes[0])
 	send := newFileCommand(t, "id,"+payrollHeader+formatLargeRows(600, "usd"))
@@ -59,6 +60,7 @@ func TestIndependentRowsPassADefaultProxyWithoutWaiting(t *testing.T) {
 }
 
 func TestEachRequestOfAFileFollowsThePreviousOne(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	var lastID atomic.Pointer[string]
 	lastID.Store(new(""))
@@ -112,6 +114,7 @@ func TestRowsWaitForTheirManifestAlsoIfThatExpires(t *testing.T) {
 
 // A node that lost its disk knows only the paid rows, so unused IDs can precede them.
 func TestDeletedRowsDoNotMoveAPaidRowToAnUnusedID(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingEverySlot() // The checkpoint must stay current during the search of all row IDs.
 	var plan struct{ Results []paymentfile.Result }
 	if err := json.Unmarshal([]byte(expectOutput(t, newFileCommand(t, payrollHeader+payrollRows)+" --dry-run --json")), &plan); err != nil {

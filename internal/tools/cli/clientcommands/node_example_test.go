@@ -17,6 +17,7 @@ import (
 )
 
 func TestNodeExamplePaysAnExpiredTransferOnlyUnderItsRetryID(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("the example needs Node.js")
 	}
@@ -28,7 +29,9 @@ func TestNodeExamplePaysAnExpiredTransferOnlyUnderItsRetryID(t *testing.T) {
 	}
 	keyPath := writeFile(t, "payment.key", pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
 	runExample := func(expectedText string, expectsSuccess bool, arguments ...string) {
-		output, err := exec.CommandContext(t.Context(), "node", append([]string{"../../../../examples/node/send-batch.js", keyPath}, arguments...)...).CombinedOutput()
+		command := exec.CommandContext(t.Context(), "node", append([]string{"../../../../examples/node/send-batch.js", keyPath}, arguments...)...)
+		command.Env = buildEnvironment(t)
+		output, err := command.CombinedOutput()
 		if (err == nil) != expectsSuccess || !strings.Contains(string(output), expectedText) {
 			t.Errorf("expected %q and success %t, actual %s and error %v", expectedText, expectsSuccess, output, err)
 		}

@@ -11,6 +11,7 @@ import (
 )
 
 func TestOutputFileAndItsDirectoryAreSynced(t *testing.T) {
+	t.Parallel()
 	var operations sync.Map
 	defaultFS := vfs.Default
 	vfs.Default = vfs.WithLogging(defaultFS, func(format string, arguments ...any) { operations.Store(fmt.Sprintf(format, arguments...), true) })

@@ -26,6 +26,7 @@ func newMemoVerification(t *testing.T, ledger *apitest.Ledger, id string) string
 }
 
 func TestExpectedMemoOfANodeOrSignerIsProven(t *testing.T) {
+	t.Parallel()
 	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewFixture(4, 4, 4)))
 	ledger.StartFinalizing()
 	expectOutput(t, "transfer --from usd --to member-001/usd --amount 1 --currency USD --memo invoice --id "+transferID, "Status: final")
@@ -84,6 +85,7 @@ func TestExpectedMemoFailsIfTheCreditorCannotDecryptIt(t *testing.T) {
 }
 
 func TestRepeatsMatchBeyondTheLimitOfVerifiableEnvelopes(t *testing.T) {
+	t.Parallel()
 	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewFixture(4, 4, 4)))
 	ledger.StartFinalizing()
 	send := newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,invoice\n", 1100))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestRefusalAfterAStoredAttemptLeavesTheOutcomeUnknown(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	const transfer = "transfer --from usd --to member-001/usd --amount 1 --currency USD"
 	for _, code := range []string{"limit_exceeded", "approval_required"} {

@@ -10,6 +10,7 @@ import (
 )
 
 func TestPaymentInAScriptRequiresAnID(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizing()
 	stdin, err := os.Open(os.DevNull)

@@ -11,10 +11,11 @@ import (
 )
 
 func TestTransferReportsItsReservationWhenTheWaitForTheDecisionFails(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	ledger.StartFinalizing()
 	startProxy(t, ledger.Nodes[1].Handler.ServeHTTP)
-	t.Setenv("LINDQVIST_API_TOKEN", ledger.Nodes[1].Token)
+	setAPIToken(t, ledger.Nodes[1].Token)
 	expectOutput(t, "account policy usd --incoming require_acceptance", "final")
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Get("wait") == "final" {
@@ -23,7 +24,7 @@ func TestTransferReportsItsReservationWhenTheWaitForTheDecisionFails(t *testing.
 		}
 		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
 	})
-	t.Setenv("LINDQVIST_API_TOKEN", ledger.Nodes[0].Token)
+	setAPIToken(t, ledger.Nodes[0].Token)
 
 	var stderr bytes.Buffer
 	output, err := runCommandWithStderr(t, "transfer --from usd --to member-001/usd --currency USD --amount 1", &stderr)

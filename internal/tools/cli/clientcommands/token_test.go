@@ -7,6 +7,7 @@ import (
 )
 
 func TestTokenApprovalAndListings(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizing()
 	expectOutput(t, "token create auditor --scopes read", "/console/#token=")
 	expectError(t, "token create payroll --scopes submit --daily 1,000", `--daily "1,000"`)
@@ -31,6 +32,7 @@ func TestTokenApprovalAndListings(t *testing.T) {
 }
 
 func TestTokenDeclineContinuesAfterAnError(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizing()
 	output := expectOutput(t, "token create payroll --scopes submit,read --approval-threshold USD=10", "payroll")
 	tokenPath := writeFile(t, "payroll", regexp.MustCompile(`Token: +(\S+)`).FindSubmatch([]byte(output))[1])

@@ -7,6 +7,7 @@ import (
 )
 
 func TestStatedIDIsRetriedUnderItsRetryID(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, "uetr,"+payrollHeader+transferID+",usd,member-001,usd,1000001,USD,\n")
 	first, second := runFile(t, send)[0], runFile(t, send+" --retry-rejected")[0]
@@ -19,6 +20,7 @@ func TestStatedIDIsRetriedUnderItsRetryID(t *testing.T) {
 }
 
 func TestFileOfRelease010IsRefusedAfterTheDuplicateWindow(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	// Release 0.1.0 derives this ID for the first row without a reference.

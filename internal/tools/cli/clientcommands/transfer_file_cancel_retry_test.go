@@ -3,6 +3,7 @@ package clientcommands_test
 import "testing"
 
 func TestCancellationStopsTheRetryOfAStatedIDThatAnotherNodeHolds(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, addIDs(formatRows("99999999")))
 	retryID := runFile(t, send)[0].RetryID

@@ -19,6 +19,7 @@ func addIDs(content string) string {
 }
 
 func TestVariantOfAPaidFileSendsNothing(t *testing.T) {
+	t.Parallel()
 	type run struct{ flags, content string }
 	rows, longerRows := formatRows("1", "2"), formatRows("4", "2", "1")
 	for name, runs := range map[string][2]run{
@@ -56,6 +57,7 @@ func advanceDays(ledger *apitest.Ledger, dayCount time.Duration) {
 }
 
 func TestWeeklyPayrollUnderANewReferenceNeedsNoFlag(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	send := "transfer --file " + writeFile(t, "payroll.csv", []byte(payrollHeader+payrollRows)) + " --reference "
@@ -68,6 +70,7 @@ func TestWeeklyPayrollUnderANewReferenceNeedsNoFlag(t *testing.T) {
 }
 
 func TestUnfinishedFileDoesNotPayWhatALaterFilePaidForIt(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	send := newAmountsCommand(t, "1")
@@ -78,6 +81,7 @@ func TestUnfinishedFileDoesNotPayWhatALaterFilePaidForIt(t *testing.T) {
 }
 
 func TestEqualRowsWithAndWithoutAnIDAreRefused(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n,usd,member-001,usd,1,USD,\n")
 	expectError(t, send, "row 3: it equals row 2, and only one of them has an ID")
@@ -85,6 +89,7 @@ func TestEqualRowsWithAndWithoutAnIDAreRefused(t *testing.T) {
 }
 
 func TestMistypedReferenceDoesNotPayARetriedFileAgain(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send, _ := rejectForLackOfFunds(t)
 	expectOutput(t, send+" --retry-rejected", " final ")
@@ -93,6 +98,7 @@ func TestMistypedReferenceDoesNotPayARetriedFileAgain(t *testing.T) {
 }
 
 func TestMistypedReferenceDoesNotPayAMessageAgain(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	message := regexp.MustCompile(`<UETR>.*?</UETR>`).ReplaceAllString(apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1)), "")
@@ -108,6 +114,7 @@ func TestMistypedReferenceDoesNotPayAMessageAgain(t *testing.T) {
 }
 
 func TestRejectedReturnIsRetriedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	ledger.StartFinalizingWithHeartbeat()
 	selectNode(t, ledger.Nodes[0])
@@ -129,7 +136,7 @@ func TestRejectedReturnIsRetriedOnlyOnRequest(t *testing.T) {
 func TestDryRunNeedsOnlyTheScopeRead(t *testing.T) {
 	token, err := startLedger(t, 1).Nodes[0].Client.CreateToken(t.Context(), client.TokenRequest{Name: "viewer", Scopes: []client.Scope{client.ScopeRead}})
 	require.NoError(t, err)
-	t.Setenv("LINDQVIST_API_TOKEN", token.Secret)
+	setAPIToken(t, token.Secret)
 	var stderr strings.Builder
 	_, err = runCommandWithStderr(t, newFileCommand(t, payrollHeader+payrollRows)+" --dry-run", &stderr)
 	require.NoError(t, err)
@@ -137,6 +144,7 @@ func TestDryRunNeedsOnlyTheScopeRead(t *testing.T) {
 }
 
 func TestReturnFindsARetriedOriginalByItsUETR(t *testing.T) {
+	t.Parallel()
 	ledger := connectLedger(t, apitest.NewMessageLedger(t, 2))
 	ledger.StartFinalizingWithHeartbeat()
 	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))

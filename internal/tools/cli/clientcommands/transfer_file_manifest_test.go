@@ -77,6 +77,7 @@ var movedRowCases = map[string][3]string{
 }
 
 func TestRowDoesNotMoveWhileItMayBeInTransit(t *testing.T) {
+	t.Parallel()
 	for name, runs := range movedRowCases {
 		t.Run(name, func(t *testing.T) {
 			ledger := startLedger(t, 1)
@@ -91,6 +92,7 @@ func TestRowDoesNotMoveWhileItMayBeInTransit(t *testing.T) {
 }
 
 func TestRunAtALaggingNodeLosesItsManifestAndMovesNoRow(t *testing.T) {
+	t.Parallel()
 	for name, runs := range movedRowCases {
 		t.Run(name, func(t *testing.T) {
 			ledger := startLedger(t, 1)
@@ -106,6 +108,7 @@ func TestRunAtALaggingNodeLosesItsManifestAndMovesNoRow(t *testing.T) {
 }
 
 func TestRunThatLosesItsManifestContinuesWithTheNextOne(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	runFile(t, newAmountsCommand(t, "1"))
@@ -114,6 +117,7 @@ func TestRunThatLosesItsManifestContinuesWithTheNextOne(t *testing.T) {
 }
 
 func TestLaterManifestDoesNotHideARetryInTransit(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	runFile(t, newAmountsCommand(t, "1 9000000"))
@@ -123,6 +127,7 @@ func TestLaterManifestDoesNotHideARetryInTransit(t *testing.T) {
 }
 
 func TestManifestCoversEveryMemo(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	const first, second = "usd,member-002,usd,100,USD,Bo\n", "usd,member-002,usd,100,USD,Ada\n"
@@ -132,6 +137,7 @@ func TestManifestCoversEveryMemo(t *testing.T) {
 }
 
 func TestFinishedRunPermitsCorrectionsAndAppendedRows(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	for _, step := range [][2]string{
@@ -147,6 +153,7 @@ func TestFinishedRunPermitsCorrectionsAndAppendedRows(t *testing.T) {
 }
 
 func TestLaggingNodeReportsTheRetryOfARejectedRow(t *testing.T) {
+	t.Parallel()
 	for _, id := range []string{"", transferID} {
 		ledger := startLedger(t, 1)
 		ledger.StartFinalizingWithHeartbeat()
@@ -161,6 +168,7 @@ func TestLaggingNodeReportsTheRetryOfARejectedRow(t *testing.T) {
 }
 
 func TestCancellationLetsAnUnfinishedFileChange(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	expectError(t, "transfer --cancel", "--reference is missing")
@@ -182,6 +190,7 @@ func TestCancellationLetsAnUnfinishedFileChange(t *testing.T) {
 }
 
 func TestCancellationOfAFileConsumesItsStatedIDs(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,1,USD,\n")
 	expectOutput(t, send+" --cancel", transferID+" rejected DS02")
@@ -189,6 +198,7 @@ func TestCancellationOfAFileConsumesItsStatedIDs(t *testing.T) {
 }
 
 func TestDeclinedRetryDoesNotBlockTheOtherRows(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	expectOutput(t, "account open payroll --currency USD", "Status: final")
 	send := newFileCommand(t, payrollHeader+"payroll,member-001,usd,500,USD,\npayroll,member-001,usd,5,USD,\n")

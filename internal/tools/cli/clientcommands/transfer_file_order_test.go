@@ -22,6 +22,7 @@ func runWithApprovals(t *testing.T, balance, rows string) (firstStatuses, second
 }
 
 func TestRowThatNeedsAnApprovalKeepsItsOrder(t *testing.T) {
+	t.Parallel()
 	const fee, tax, bonus = "payroll,member-001,usd,1,USD,\n", "payroll,member-001,usd,15,USD,\n", "payroll,member-001,usd,6,USD,\n"
 	const otherAccount, funding = "usd,member-002,usd,2,USD,\n", "usd,member-000,payroll,12,USD,\n"
 	largeRows := strings.Repeat("usd,member-002,usd,1,USD,"+strings.Repeat("x", 2000)+"\n", 450)
@@ -40,6 +41,7 @@ func TestRowThatNeedsAnApprovalKeepsItsOrder(t *testing.T) {
 }
 
 func TestCorrectedRetryNeedsOnlyItsOwnApproval(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	expectOutput(t, "account open empty --currency USD", "Status: final")
 	output := expectOutput(t, "token create clerk --scopes submit,read --approval-threshold USD=0")

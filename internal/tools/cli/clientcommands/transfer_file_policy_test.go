@@ -12,6 +12,7 @@ import (
 )
 
 func TestDryRunFailsForAClosedCreditAccount(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 2)
 	ledger.StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, formatRows("1"))
@@ -24,6 +25,7 @@ func TestDryRunFailsForAClosedCreditAccount(t *testing.T) {
 }
 
 func TestReservationCannotOutlastADeadlineWithoutAUTCOffset(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	ledger.StartFinalizingWithHeartbeat()
 	debtor := ledger.Nodes[0]

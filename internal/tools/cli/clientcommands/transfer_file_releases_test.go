@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -28,7 +27,7 @@ type releasedCommand string
 // runLine is runCommand for c. It returns the standard output and error.
 func (c releasedCommand) runLine(t *testing.T, line string) (string, error) {
 	command := exec.CommandContext(t.Context(), string(c), strings.Split(line, " ")...)
-	command.Env = append(os.Environ(), "XDG_CACHE_HOME="+t.TempDir()) // Release 0.1.0 stores markers there.
+	command.Env = append(buildEnvironment(t), "XDG_CACHE_HOME="+t.TempDir()) // Release 0.1.0 stores markers there.
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
@@ -178,6 +177,7 @@ func TestFileThatTheFirstReleasePaysInVersion4IsNotPaidAgain(t *testing.T) {
 }
 
 func TestNodeRefusesTheLabelOfAReleasedFileCommandOnlyInVersion4(t *testing.T) {
+	t.Parallel()
 	ledger := startVersion3Ledger(t)
 	submitRow := func(id string) error {
 		_, err := ledger.Nodes[0].Client.SubmitTransfer(t.Context(), client.TransferRequest{
@@ -192,12 +192,14 @@ func TestNodeRefusesTheLabelOfAReleasedFileCommandOnlyInVersion4(t *testing.T) {
 }
 
 func TestOnlyRowsWithAnIDAreSentBeforeVersion4(t *testing.T) {
+	t.Parallel()
 	startVersion3Ledger(t)
 	expectError(t, newAmountsCommand(t, "1"), "row 2: a payment without an id or UETR needs protocol version 4")
 	expectOutput(t, newFileCommand(t, addIDs(formatRows("1"))), "final")
 }
 
 func TestCorrectedRowNamesTheVersionThatItsRetryNeeds(t *testing.T) {
+	t.Parallel()
 	ledger := startVersion3Ledger(t)
 	content := addIDs(formatRows("5000000"))
 	require.Equal(t, "rejected/AM04", formatStatuses(runFile(t, newFileCommand(t, content))))
@@ -208,6 +210,7 @@ func TestCorrectedRowNamesTheVersionThatItsRetryNeeds(t *testing.T) {
 }
 
 func TestRunThatSpansTheActivationChecksItsRows(t *testing.T) {
+	t.Parallel()
 	ledger := startVersion3Ledger(t)
 	payVariant := sync.OnceFunc(func() {
 		ledger.CommitActivation(protocol.Version4)
@@ -230,6 +233,7 @@ func TestRunThatSpansTheActivationChecksItsRows(t *testing.T) {
 }
 
 func TestRetryOfAnEarlierReleaseInTransitPaysNoRowTwice(t *testing.T) {
+	t.Parallel()
 	for _, arrivesFirst := range []bool{false, true} {
 		ledger := startLedger(t, 1)
 		ledger.StartFinalizingWithHeartbeat()

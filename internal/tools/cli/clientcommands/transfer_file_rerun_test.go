@@ -83,6 +83,7 @@ func setIncomingPolicy(t *testing.T, ledger *apitest.Ledger, policy string) {
 }
 
 func TestPaidFileWithAddedIDsSendsNothing(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	results := runFile(t, newFileCommand(t, formatRows("1", "2")))
 	formatCommand := func(firstID, secondID string) string {
@@ -95,6 +96,7 @@ func TestPaidFileWithAddedIDsSendsNothing(t *testing.T) {
 }
 
 func TestCaseOfAReferenceMattersInNoLanguage(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	for index, references := range [][]string{
 		{"Kasım-maaş", "KASIM-MAAŞ"}, {"ARALIK-İKRAMİYESİ", "aralık-ikramiyesi"}, {"Işık-ırmak", "ışık-Irmak", "IŞIK-IRMAK"}, {"μισθος-11", "ΜΙΣΘΟΣ-11"}, {"ΜΑΡΤΙΟΣ", "μαρτιος"},
@@ -118,6 +120,7 @@ func rejectForLackOfFunds(t *testing.T) (line string, rejection paymentfile.Resu
 }
 
 func TestRowThatLackedFundsHasOneChainOfAttempts(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send, rejection := rejectForLackOfFunds(t)
 	expectOutput(t, send+" --retry-rejected", " final ")
@@ -159,6 +162,7 @@ func storeRows(t *testing.T, ledger *apitest.Ledger, line string) []paymentfile.
 }
 
 func TestResentMessageIsReportedAsPaidAfterAConflict(t *testing.T) {
+	t.Parallel()
 	ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
 	ledger.StartFinalizingWithHeartbeat()
 	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
@@ -170,6 +174,7 @@ func TestResentMessageIsReportedAsPaidAfterAConflict(t *testing.T) {
 }
 
 func TestStartedFileReportsARowThatCanNoLongerBeSent(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	const header, paidRow = "id,expires_at," + payrollHeader, transferID + ",,usd,member-001,usd,1,USD,\n"
@@ -199,6 +204,7 @@ func TestExpiryIsNeverLeftToTheNodeIfAMessageHasADeadline(t *testing.T) {
 }
 
 func TestFileThatChangesDuringTheRunFailsTheCommand(t *testing.T) {
+	t.Parallel()
 	for requestPath, expectedBalance := range map[string]string{"/v1/network": "1000000.00", "/v1/transfers/bulk": "999999.00"} {
 		ledger := startLedger(t, 1)
 		ledger.StartFinalizingWithHeartbeat()
@@ -222,10 +228,11 @@ func TestFileWithTheNilIDSendsNothing(t *testing.T) {
 }
 
 func TestTokenWithoutReadMemosContinuesItsFile(t *testing.T) {
+	t.Parallel()
 	ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
 	token, err := ledger.Nodes[0].Client.CreateToken(t.Context(), client.TokenRequest{Name: "payroll", Scopes: []client.Scope{client.ScopeRead, client.ScopeSubmit}})
 	require.NoError(t, err)
-	t.Setenv("LINDQVIST_API_TOKEN", token.Secret)
+	setAPIToken(t, token.Secret)
 	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
 	resent := newFileCommand(t, strings.Replace(message, ">M1<", ">M2<", 1))
 	expectOutput(t, newFileCommand(t, message)+" --no-wait", "pending")
@@ -243,6 +250,7 @@ func TestTokenWithoutReadMemosContinuesItsFile(t *testing.T) {
 }
 
 func TestRefusalAfterALostResponseIsUnknown(t *testing.T) {
+	t.Parallel()
 	const refusal = `{"status": 403, "code": "limit_exceeded"}`
 	for _, responses := range [][]string{
 		{"", `{"results": [{"error": ` + refusal + `}]}`},
@@ -266,6 +274,7 @@ func TestRefusalAfterALostResponseIsUnknown(t *testing.T) {
 }
 
 func TestRowWhoseExpiryTheNodeLearnsAfterThePlanStaysUnpaid(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	send := newFileCommand(t, formatRows("1"))
 	id := storeRows(t, ledger, send)[0].ID

@@ -40,6 +40,7 @@ func returnFirstTransfer(t *testing.T, ledger *apitest.Ledger, message string) {
 }
 
 func TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt(t *testing.T) {
+	t.Parallel()
 	const order = "<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>"
 	for name, identifiers := range map[string]string{
 		"it now matches the later transfer": order + "<OrgnlIntrBkSttlmDt>2020-02-01</OrgnlIntrBkSttlmDt>",
@@ -72,6 +73,7 @@ func TestRepeatedReturnKeepsTheOriginalOfItsEarlierAttempt(t *testing.T) {
 }
 
 func TestRepeatedReturnFindsItsOriginalBeyondTheFirstSearchPage(t *testing.T) {
+	t.Parallel()
 	ledger := apitest.NewMessageLedger(t, 2)
 	ledger.StartFinalizingEverySlot()
 	message := formatReturnWith("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>")

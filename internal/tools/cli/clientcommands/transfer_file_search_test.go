@@ -6,6 +6,7 @@ import (
 )
 
 func TestRefusalOfALargeFileNamesTheEqualRow(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	const paidRow = "usd,member-001,usd,10,USD,Ada\n"
 	expectOutput(t, newFileCommand(t, addIDs(payrollHeader+paidRow)), "final")

@@ -33,7 +33,7 @@ func newFileCommand(t *testing.T, content string) string {
 func startProxy(t *testing.T, handler http.HandlerFunc) {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
-	t.Setenv("LINDQVIST_API_URL", server.URL)
+	setAPIURL(t, server.URL)
 }
 
 // editMembers changes the member directory that the commands get.
@@ -79,6 +79,7 @@ func TestFileIsPaidOnceAcrossRuns(t *testing.T) {
 }
 
 func TestChangedFileSendsNothing(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	const first, second, third = "usd,member-001,usd,300,USD,One\n", "usd,member-001,usd,300,USD,Two\n", "usd,member-002,usd,1,USD,\n"
 	expectOutput(t, newFileCommand(t, payrollHeader+first+second), "final")
@@ -97,6 +98,7 @@ func TestChangedFileSendsNothing(t *testing.T) {
 }
 
 func TestFileThatRelease010StartedIsRefused(t *testing.T) {
+	t.Parallel()
 	// Release 0.1.0 derives these IDs for the first row, under the reference January and under none.
 	for _, id := range []string{"b2ef7583-93d3-4acb-aa87-e10c762e91e1", "62b53d06-e11e-4cfd-a0ca-4b503268249f"} {
 		startLedger(t, 1).StartFinalizingWithHeartbeat()
@@ -106,6 +108,7 @@ func TestFileThatRelease010StartedIsRefused(t *testing.T) {
 }
 
 func TestControlSumDetectsMissingRows(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, strings.TrimSpace(payrollHeader+payrollRows))
 	expectError(t, send, "may be truncated")
@@ -116,6 +119,7 @@ func TestControlSumDetectsMissingRows(t *testing.T) {
 }
 
 func TestReportRejectsOnlyWhatNoRerunPays(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizingWithHeartbeat()
 	editMembers(t, ledger.Nodes[0], func(members []client.Member) {
@@ -169,6 +173,7 @@ func TestFileWithASuspendedCreditorSendsNothing(t *testing.T) {
 }
 
 func TestRejectedRowIsSentAgainOnlyOnRequest(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, payrollHeader+"usd,member-001,usd,1,USD,\nusd,member-001,usd,1000000,USD,\n")
 	expectError(t, send, "1 of 2 payments were not paid")
@@ -180,6 +185,7 @@ func TestRejectedRowIsSentAgainOnlyOnRequest(t *testing.T) {
 }
 
 func TestExpiredRowIsSentAgainOnlyOnRequest(t *testing.T) {
+	t.Parallel()
 	ledger := startLedger(t, 1)
 	original := newFileCommand(t, payrollHeader+"usd,member-001,usd,10,USD,Adda\n")
 	corrected := newFileCommand(t, payrollHeader+"usd,member-001,usd,10,USD,Ada\n")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestRefusalForAnUnpaidOriginalStatesThatNothingWasSent(t *testing.T) {
+	t.Parallel()
 	startLedger(t, 1)
 	const problem = `{"status":409,"code":"not_final","retryable":true}`
 	var losesResponse atomic.Bool
