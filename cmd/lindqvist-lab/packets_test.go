@@ -69,6 +69,14 @@ func TestNodesUseDatagramsBesideOneWithBlockedUDP(t *testing.T) {
 	}
 }
 
+func TestUnevenScenarioUsesCubicOnRealPackets(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	if actual := runPacketBench(t, "--scenario uneven --nodes 4 --rate 20 --duration 2s").Packets.CongestionControl; actual != "cubic" {
+		t.Errorf("the congestion control is %q, expected cubic", actual)
+	}
+}
+
 func TestBenchRefusesInvalidPacketFlags(t *testing.T) {
 	t.Parallel()
 	for flags, expected := range map[string]string{

@@ -24,7 +24,7 @@ func addPacketFlags(command *cobra.Command) func(*bench.Plan) error {
 	flags.DurationVar(&options.QueueDelay, "link-queue", 100*time.Millisecond, "the size of a link's drop-tail queue, as its time to drain")
 	flags.Float64Var(&options.BurstTimePercent, "burst-percent", 0, "the share of the time in which a path between regions loses every packet")
 	flags.DurationVar(&options.BurstDuration, "burst-duration", 50*time.Millisecond, "the mean duration of such a burst")
-	flags.StringVar(&options.CongestionControl, "congestion-control", "bbr", "`NAME` of TCP's algorithm: bbr or cubic")
+	flags.StringVar(&options.CongestionControl, "congestion-control", "bbr", "`NAME` of TCP's algorithm: bbr, or cubic as in the scenario uneven")
 	flags.IntVar(&options.UDPBlockedCount, "udp-blocked-nodes", 0, "the number of nodes whose firewall drops UDP")
 	flags.DurationVar(&options.UDPBlockOffset, "udp-blocked-after", 0, "the time from the start of the load until it does (default: always)")
 	flags.VisitAll(func(flag *pflag.Flag) { flag.Usage = "with --packets, " + flag.Usage })
@@ -41,6 +41,9 @@ func addPacketFlags(command *cobra.Command) func(*bench.Plan) error {
 		}
 		if len(plan.Spec.Hosts) > 0 {
 			return errors.New("--packets runs on one machine, so it excludes --hosts")
+		}
+		if plan.Spec.IsUneven && !flags.Changed("congestion-control") {
+			options.CongestionControl = "cubic"
 		}
 		plan.Spec.Packets = &options
 		return options.ValidateFields(plan.Spec.NodeCount)

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/time/rate"
 
+	"github.com/lindqvist-cooperative/ledger/internal/lab/packetnet"
 	"github.com/lindqvist-cooperative/ledger/internal/platform/hostclock"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 )
@@ -214,8 +215,9 @@ func (l emulatedListener) Accept() (net.Conn, error) {
 }
 
 // configureSocket applies this node's bandwidth limit, and replaces BBR by CUBIC between the hosts of an uneven network.
+// In a packet network, the route selects the algorithm.
 func (e *Emulator) configureSocket(conn socket) (net.Conn, error) {
-	if e.conditions.IsUneven && e.conditions.HostNetwork != "" {
+	if e.conditions.IsUneven && e.conditions.HostNetwork != "" && !packetnet.IsInsideNetwork() {
 		if err := selectCubic(conn); err != nil {
 			conn.Close()
 			return nil, fmt.Errorf("select the congestion control cubic: %w", err)
