@@ -1,11 +1,16 @@
-package client
+package client_test
 
 import (
 	"testing"
 
+	"github.com/go-json-experiment/json"
+	fastjson "github.com/goccy/go-json/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
 )
 
+// FuzzEventDecodersAgree compares the two decoders between which decodeEvent selects.
 func FuzzEventDecodersAgree(f *testing.F) {
 	f.Add([]byte(`{"event":"credit","cursor":"7-0-ab","type":"transfer","amount":"1.50","memo":"a\"\u00e5\ud83d\ude00\n","expires_at":"2030-01-31T12:00:00.1Z","position":7}`))
 	f.Add([]byte(`{"payment":{"payment":{"PmtId":{"EndToEndId":"1"},"Amt":{"@Ccy":"USD","#":"1"}},"supplements":[{"A":["1","2"]}]},"unknown":[{}]}`))
@@ -13,10 +18,10 @@ func FuzzEventDecodersAgree(f *testing.F) {
 	f.Add([]byte(`{"amount":"1","amount":"2"}`))
 	f.Add([]byte("{\"memo\":\"\xff\"}"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var expected, actual Event
-		expectedErr := decodeEvent(data, &expected, false)
+		var expected, actual client.Event
+		expectedErr := json.Unmarshal(data, &expected)
 		reused := append([]byte(nil), data...)
-		actualErr := decodeEvent(reused, &actual, true)
+		actualErr := fastjson.Unmarshal(reused, &actual)
 		clear(reused) // The stream's scanner overwrites its buffer.
 		if expectedErr != nil {
 			require.Error(t, actualErr)

@@ -9,9 +9,9 @@ func (e *Executor) CountCachedValues() int {
 
 // SetMaxReturnedTotalCount replaces the limit until the test ends.
 func SetMaxReturnedTotalCount(t *testing.T, count int) {
-	previous := maxReturnedTotalCount
-	maxReturnedTotalCount = count
-	t.Cleanup(func() { maxReturnedTotalCount = previous })
+	previous := MaxReturnedTotalCount
+	MaxReturnedTotalCount = count
+	t.Cleanup(func() { MaxReturnedTotalCount = previous })
 }
 
 // SetMaxFingerprintCount replaces the limit until the test ends.

@@ -6,10 +6,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// maxReturnedTotalCount bounds the returned totals of all members, which take about 70 bytes each. On
+// MaxReturnedTotalCount bounds the returned totals of all members, which take about 70 bytes each. On
 // overflow, the member that holds the most loses its oldest. A return of a transfer up to that one must then state
 // the total. Only tests change it.
-var maxReturnedTotalCount = 8_000_000
+var MaxReturnedTotalCount = 8_000_000
 
 // recordParentLogRoot keeps the root of the log that the chain block extends, for as long as an operation
 // with a proof in that log can execute.
@@ -133,7 +133,7 @@ func (e *execution) applyReturn(operation *protocol.Operation) protocol.Outcome 
 	if returnedAmount == 0 {
 		e.addNumber(tableReturnCounts, encodeMemberKey(original.Creditor, nil), 1)
 	}
-	if e.layer.Records.countKeys(tableReturnedAmounts) > maxReturnedTotalCount {
+	if e.layer.Records.countKeys(tableReturnedAmounts) > MaxReturnedTotalCount {
 		e.evictReturnedTotal()
 	}
 	return protocol.OutcomeApplied

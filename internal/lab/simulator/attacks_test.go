@@ -150,6 +150,7 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 
 // Signers follow a nominator after a pause of too many of them, and never on a healthy network.
 func TestOrderingShowsWhenANominatorDecides(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	for _, hasPause := range []bool{false, true} {
 		config := newScenarioConfig(t, Scenario{Name: "steady", Duration: quorumPause}, protocol.LatestVersion)

@@ -67,6 +67,7 @@ func TestOverloadIsRefusedAtItsSource(t *testing.T) {
 }
 
 func TestSaturatedThirdCausesNoRefusalElsewhere(t *testing.T) {
+	testtier.RequireFull(t)
 	// The base rate stands for 8,000 transfers/s. Each step ends at twice the slow members' capacity, and within the governed one.
 	for name, test := range map[string]struct{ baseRate, capacityPerSecond int }{
 		"step to 32,000 at the default capacity":  {baseRate: 100},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 func TestVotesOfTheNextEpochAreDeferred(t *testing.T) {
@@ -29,6 +30,7 @@ func TestVotesOfTheNextEpochAreDeferred(t *testing.T) {
 
 // Thirty-five holders have seven per region, so the full rate's blocks travel as shards.
 func TestShardsCostOneAndAHalfTimesTheBlocks(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	scenario := Scenario{Name: "steady", Network: "wan", MemberCount: 35, ProducerCount: 5, SignerCount: 35, TransfersPerSecond: 8000, Duration: time.Second}
 	config, err := scenario.NewConfig(1)

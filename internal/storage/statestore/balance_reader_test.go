@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // latestVersionName names a subtest for which versiontest.SelectVersion returns the latest protocol version.
@@ -42,6 +43,7 @@ func (f *gapFixture) countRefusedStatements(t *testing.T, period Gap) (refusedCo
 }
 
 func TestEntriesBetweenTwoOpenGapsAreStoredWithoutBalances(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	t.Run(latestVersionName, checkEntriesBetweenTwoOpenGapsAreStoredWithoutBalances)
 }

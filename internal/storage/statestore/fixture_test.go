@@ -2,12 +2,15 @@ package statestore
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -188,7 +191,19 @@ func (c *testChain) openStore(t testing.TB, fs vfs.FS) *Store {
 	t.Helper()
 	store, err := openWithLimits(c.getConfig(fs), testLimits)
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = store.Close() })
+	// The cleanup must not retain a closed store, because a test of crash points opens thousands.
+	var unclosed atomic.Pointer[Store]
+	unclosed.Store(store)
+	context.AfterFunc(store.ctx, func() {
+		if errors.Is(context.Cause(store.ctx), ErrClosed) {
+			unclosed.Store(nil)
+		}
+	})
+	t.Cleanup(func() {
+		if store := unclosed.Load(); store != nil {
+			_ = store.Close()
+		}
+	})
 	return store
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
@@ -120,6 +121,7 @@ func checkPowerLossKeepsEveryCommit(t *testing.T) {
 }
 
 func TestTornCommitAtEveryOffset(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	versiontest.RunOnVersions(t, checkTornCommitAtEveryOffset)
 }

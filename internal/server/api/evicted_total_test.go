@@ -1,4 +1,4 @@
-package ledger_test
+package api_test
 
 import (
 	"crypto/ed25519"
@@ -13,11 +13,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
-// This test of the API is here because only the tests of this package can lower maxReturnedTotalCount.
+// The test is serial because it lowers a global limit.
 func TestNodeAndSignerReturnExactlyTheRestOfAnEvictedTotal(t *testing.T) {
-	ledger.SetMaxReturnedTotalCount(t, 1)
-	network, ctx, untilTerminal := apitest.NewLedger(t, 2), t.Context(), client.Options{Wait: true}
-	entries := network.CommitOperations(newTransfer(1, 0, 1, 500), newTransfer(2, 0, 1, 500))
+	previousCount := ledger.MaxReturnedTotalCount
+	ledger.MaxReturnedTotalCount = 1
+	t.Cleanup(func() { ledger.MaxReturnedTotalCount = previousCount })
+	network, ctx := apitest.NewLedger(t, 2), t.Context()
+	entries := network.CommitOperations(protocoltest.NewTransfer(1, 0, 1, 500, 0), protocoltest.NewTransfer(2, 0, 1, 500, 0))
 	network.StartFinalizing()
 	creditor, seed := network.Nodes[1].Client, protocoltest.GetSeed(1, "payment")
 	newReturn := func(index int, amount string) client.ReturnRequest {
