@@ -56,7 +56,7 @@ func listCancellableIDs(ctx context.Context, reader attemptReader, file *File) (
 		if err != nil {
 			return nil, err
 		} else if reference.last == nil && !hasAttempt(reference.rows) && len(file.derivedIndexes) == len(file.Payments) {
-			return nil, fmt.Errorf("nothing was sent under --reference %q", file.options.Reference)
+			return nil, fmt.Errorf("nothing was sent under the reference %.100q", file.options.Reference)
 		}
 		ids, rows = slices.Concat(ids, reference.listOpenIDs(), reference.listReleasedRetryIDs()), slices.Concat(rows, reference.rows)
 	}

@@ -173,6 +173,9 @@ func TestCancellationLetsAnUnfinishedFileChange(t *testing.T) {
 	ledger.StartFinalizingWithHeartbeat()
 	expectError(t, "transfer --cancel", "--reference is missing")
 	expectError(t, "transfer --cancel --reference January", "nothing was sent under")
+	_, longErr := ledger.Nodes[0].Client.CancelFile(t.Context(), strings.Repeat("x", 60_000))
+	require.ErrorContains(t, longErr, "nothing was sent under")
+	require.Less(t, len(longErr.Error()), 1000, "the problem quotes only the start of the reference")
 	id := runFile(t, newAmountsCommand(t, "1 2")+" --dry-run")[0].ID
 	runWithoutTransfers(t, ledger, newAmountsCommand(t, "1 2"))
 	expectError(t, newAmountsCommand(t, "2 1!"), "--cancel")
