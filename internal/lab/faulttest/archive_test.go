@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -243,6 +244,8 @@ func TestUpgradedNodesKeepTheHistoryThatReleasedNodesPrune(t *testing.T) {
 	c.requireMemos(t, 0, lost)
 	_, err := c.singleAttemptClients[0].ReadLedger(t.Context(), client.LedgerQuery{OmitMemos: true})
 	require.True(t, client.HasCode(err, client.CodeHistoryPruned), fmt.Sprint(err))
+	problem, _ := errors.AsType[*client.Problem](err)
+	require.EqualValues(t, 21, problem.AvailableFrom.Position)
 	page, err := c.singleAttemptClients[0].ReadLedger(t.Context(), client.LedgerQuery{From: 21, OmitMemos: true})
 	require.NoError(t, err)
 	require.Len(t, page.Entries, len(kept))
@@ -270,5 +273,6 @@ func TestFormerCommitteeIsRemovedOnlyOneMergeDepthAfterItsEpoch(t *testing.T) {
 	c.waitForStatus(t, 4, func(status client.StatusReport) bool {
 		return status.Checkpoint.Time.Sub(changedAt).Milliseconds() > layout.Timing.MergeDepthMs
 	})
+	c.waitForKeepers(t, 4)
 	require.NotContains(t, proposeRemoval(), "would remain members")
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -67,31 +68,65 @@ func sumAllocatedBytes(path string) (sizeBytes uint64) {
 
 func TestShorterRetentionRecoversANodeWithAFullDisk(t *testing.T) {
 	testtier.RequireFull(t)
-	const index, longRetention = 3, "720h"
+	// No retention period frees a keeper's segments. Only this signer and the secondary node, which has no role, are no keepers of the first.
+	const signer, keeper, plain, longRetention = signerCount - 1, signerCount, signerCount + 1, "720h"
 	timing := protocol.GetDefaultTiming()
-	timing.MergeDepthMs, timing.EpochGraceMs = 4000, 4000
-	timing.ArchiveKeeperCount = signerCount // No retention period frees a keeper's segments. This member alone is no keeper of the first.
-	c := startCluster(t, devnet.Layout{NodeCount: signerCount + 1, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
-		file.History.Retention, file.History.Archive = longRetention, config.ArchiveShare
+	timing.MergeDepthMs, timing.EpochGraceMs, timing.ArchiveKeeperCount = 4000, 4000, signerCount
+	c := startCluster(t, devnet.Layout{NodeCount: keeper + 1, SecondaryCount: 1, Timing: &timing, AdjustConfig: func(_ string, file *config.File) error {
+		file.History.Retention, file.History.Archive = longRetention, config.ArchiveAll
 		return nil
 	}})
-	for sumAllocatedBytes(c.getPath(index, "reserve")) < diskmonitor.ReserveSizeBytes {
+	for min(sumAllocatedBytes(c.getPath(plain, "reserve")), sumAllocatedBytes(c.getPath(signer, "reserve"))) < diskmonitor.ReserveSizeBytes {
 		requests := make([]client.TransferRequest, 4000)
 		for offset := range requests {
-			requests[offset] = newTransfer(0)
+			requests[offset] = newTransfer(1)
 			requests[offset].Memo = strings.Repeat("m", 1900)
 		}
-		_, err := c.retryingClients[index].SubmitTransfers(newContext(t), requests, client.Options{Wait: true})
+		_, err := c.retryingClients[plain].SubmitTransfers(newContext(t), requests, client.Options{Wait: true})
 		requireNoError(t, err)
-		if sizeBytes := sumAllocatedBytes(c.getPath(index, "blocks")); sizeBytes > 2*diskmonitor.ReserveSizeBytes {
+		if sizeBytes := sumAllocatedBytes(c.getPath(plain, "blocks")); sizeBytes > 2*diskmonitor.ReserveSizeBytes {
 			t.Fatalf("expected a reserve beside %d bytes of blocks, actual none", sizeBytes)
 		}
 	}
-	// Pruning ends at the savepoint. This little data causes none, but a start without one writes one.
 	loadEnd := time.Now()
-	c.waitForStatus(t, index, func(status client.StatusReport) bool {
-		return status.Checkpoint.Time.Sub(loadEnd) > 2*snapshot.GetMinRetention(timing)
-	})
+	c.waitForKeepers(t, keeper)
+	for _, index := range []int{plain, signer} {
+		c.waitForStatus(t, index, func(status client.StatusReport) bool {
+			return status.Checkpoint.Time.Sub(loadEnd) > 2*snapshot.GetMinRetention(timing)
+		})
+		c.fillDisk(t, index)
+		c.startNodes(t, index)
+		devnettest.RequireText(t, c.waitForFailure(t, index), "shorten history.retention")
+
+		configPath := filepath.Join(filepath.Dir(c.Nodes[index].DataDirectory), "node.toml")
+		file, err := config.ReadFile(configPath)
+		requireNoError(t, err)
+		file.History.Retention, file.History.Archive = snapshot.GetMinRetention(timing).String(), config.ArchiveShare
+		text, err := file.Encode()
+		requireNoError(t, errors.Join(err, os.WriteFile(configPath, text, 0o600)))
+		firstSegmentPath := c.getPath(index, "blocks/log/0000000001.log")
+		if index == signer { // Its earlier runs saw a confirmation, but only a current one counts. It must not spend its reserve on copies either.
+			c.killNodes(t, 0, keeper)
+			c.startNodes(t, index)
+			devnettest.RequireText(t, c.waitForFailure(t, index), "free space on the disk")
+			require.FileExists(t, firstSegmentPath)
+			require.Less(t, sumAllocatedBytes(c.getPath(index, "archive")), uint64(1<<20))
+			c.startNodes(t, 0, keeper)
+			c.waitForStatus(t, 0, isReady)
+			c.waitForStatus(t, keeper, isReady)
+		}
+		c.startNodes(t, index)
+		devnettest.WaitUntil(t, "the deletion of the first block segment", func() bool {
+			_, err := os.Stat(firstSegmentPath)
+			return errors.Is(err, os.ErrNotExist)
+		})
+		c.sendTransfer(t, index, 1)
+	}
+}
+
+// fillDisk stops the node with index, and gives it a disk that its data exceeds.
+func (c *cluster) fillDisk(t *testing.T, index int) {
+	// Pruning ends at the savepoint. This little data causes none, but a start without one writes one.
 	c.killNodes(t, index)
 	requireNoError(t, os.Remove(c.getPath(index, "state/savepoint")))
 	c.startNodes(t, index)
@@ -102,17 +137,4 @@ func TestShorterRetentionRecoversANodeWithAFullDisk(t *testing.T) {
 	directory := c.Nodes[index].DataDirectory
 	capacity := fmt.Appendf(nil, "%d %q", sumAllocatedBytes(directory)-16<<20, directory)
 	requireNoError(t, os.WriteFile(filepath.Join(filepath.Dir(directory), diskCapacityFileName), capacity, 0o600))
-	c.startNodes(t, index)
-	devnettest.RequireText(t, c.waitForFailure(t, index), "shorten history.retention")
-
-	configPath := filepath.Join(filepath.Dir(directory), "node.toml")
-	text, err := os.ReadFile(configPath)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(configPath, []byte(strings.ReplaceAll(string(text), longRetention, snapshot.GetMinRetention(timing).String())), 0o600))
-	c.startNodes(t, index)
-	devnettest.WaitUntil(t, "the deletion of the first block segment", func() bool {
-		_, err := os.Stat(c.getPath(index, "blocks/log/0000000001.log"))
-		return errors.Is(err, os.ErrNotExist)
-	})
-	c.sendTransfer(t, index, 0)
 }

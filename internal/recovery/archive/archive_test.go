@@ -133,19 +133,23 @@ func TestHoldersKeepARangeUntilTwoThirdsOfItsKeepersHaveIt(t *testing.T) {
 	})
 }
 
-func TestConfirmationSurvivesAPowerLossAndSoDoesItsWithdrawal(t *testing.T) {
+func TestStartOnAFullDiskDeletesOnlyWhatItsOwnPollConfirms(t *testing.T) {
 	runClusterTest(t, true, testBlockCount, func(t *testing.T, c *testCluster) {
 		waitForQuiescence()
-		c.setSpaceCritical(true) // Only then does a stored confirmation apply.
-		c.cutPower(c.nodes[0])
-		require.NoError(t, c.pruneNode(c.nodes[0])) // No poll has ended.
+		c.setSpaceCritical(true)
+		pruneAtStart := func(node *testNode) {
+			node.isCatchingUp.Store(true) // Run polls nothing.
+			c.cutPower(node)
+			node.PollPeers(t.Context())
+			require.NoError(t, c.pruneNode(node))
+		}
+		pruneAtStart(c.nodes[0])
 		c.requireShares(c.nodes[0])
+		c.nodes[1].stop()
 		for _, node := range c.nodes[2:] {
 			node.stop()
 		}
-		waitForQuiescence()
-		c.cutPower(c.nodes[1])
-		require.NoError(t, c.pruneNode(c.nodes[1]))
+		pruneAtStart(c.nodes[1])
 		c.requireWholeEntries(c.nodes[1], c.getLedgerRange())
 	})
 }
@@ -281,7 +285,6 @@ func TestDamagedAndDeletedFilesAreFetchedAgain(t *testing.T) {
 		flipByte(paths[0], func(int64) int64 { return 70 })
 		flipByte(paths[1], func(size int64) int64 { return size - 1 })
 		flipByte("/archive/"+treeFileName, func(size int64) int64 { return size / 2 })
-		flipByte("/archive/"+confirmationFileName, func(size int64) int64 { return size - 1 })
 		c.restartNode(keeper)
 		synctest.Wait()
 		require.NoError(t, keeper.memory.Remove(paths[2]))

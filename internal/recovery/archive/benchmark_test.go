@@ -13,7 +13,7 @@ func BenchmarkAge(b *testing.B) {
 	genesis := protocoltest.NewFixture(400, 4, 4).Genesis
 	timing, epoch := genesis.Timing, protocol.NewNetwork(genesis).GetCurrentEpoch()
 	for _, segmentCount := range []uint64{10_000, 100_000} {
-		all, assigned, inventories := Ranges{{0, segmentCount << 20}}, newAssignment(timing, epoch), map[protocol.MemberIndex]inventory{}
+		all, assigned, inventories := Ranges{{0, segmentCount << 20}}, newAssignment(timing, epoch.Configuration), map[protocol.MemberIndex]inventory{}
 		for segment := range segmentCount {
 			for _, keeper := range assigned.getKeepers(segment) {
 				inventories[keeper] = inventory{assignmentHash: assigned.hash, held: append(inventories[keeper].held, Range{segment << 20, (segment + 1) << 20})}
@@ -23,7 +23,7 @@ func BenchmarkAge(b *testing.B) {
 			inventories[member] = inventory{assignmentHash: assigned.hash, held: newRanges(claimed.held...)}
 		}
 		for name, run := range map[string]func(){
-			"assign": func() { newAssignment(timing, epoch).getKeepers(segmentCount - 1) },
+			"assign": func() { newAssignment(timing, epoch.Configuration).getKeepers(segmentCount - 1) },
 			"count":  func() { countCopies(timing, assigned, inventories, all[0].End) },
 			"select": func() { assigned.selectShare(timing, 0, all.subtractRanges(inventories[0].held...)) },
 		} {

@@ -36,8 +36,8 @@ type downloader struct {
 	// of the merge depth. previousSize is the ledger size of the previous tick, which the peers have reached too.
 	target, previousSize uint64
 	advancedAt, tailAt   time.Time
-	// previousHolders are those of the previous tick, and formerHolders the last that differed from them.
-	previousHolders, formerHolders []protocol.MemberIndex
+	// handoverEnd is that of the latest handover. The keepers fetch the entries before it first, since their holders may soon stop.
+	handoverEnd uint64
 	// newRangeFirst is where the entries start that the inventories may not list yet. Holders have those.
 	newRangeFirst, tailFirst uint64
 
@@ -64,7 +64,7 @@ func newDownloader(s *Service) *downloader {
 
 func (d *downloader) advanceTarget() {
 	if d.advancedAt.IsZero() {
-		d.previousSize, d.previousHolders = d.getLedgerSize(), d.Network.GetCurrentEpoch().Holders
+		d.previousSize = d.getLedgerSize()
 		d.tailFirst = d.State.GetCoverage().FirstPosition
 	} else if time.Since(d.advancedAt) < d.tickInterval {
 		return
@@ -78,10 +78,8 @@ func (d *downloader) advanceTarget() {
 		deleteExpired(d.treeBackoffEnds, 0)
 		deleteExpired(d.awaitedSince, d.mergeDepth)
 	}
-	// Former holders may soon stop their nodes, so the next tick reaches the ledger's end.
-	if holders := d.Network.GetCurrentEpoch().Holders; !slices.Equal(holders, d.previousHolders) {
-		d.formerHolders, d.previousHolders, d.tailAt = d.previousHolders, holders, time.Time{}
-	}
+	d.handoverEnd, _ = d.getHandoverEnds()
+	d.target = max(d.target, d.handoverEnd)
 	d.previousSize, d.advancedAt = d.getLedgerSize(), time.Now()
 }
 
@@ -102,7 +100,8 @@ func (s *Service) listMissing(end uint64) (share, others Ranges) {
 	return share, others
 }
 
-// runStep adds upper nodes or one chunk, and reports whether it did. The node's share comes first, and within each kind the latest segment.
+// runStep adds upper nodes or one chunk, and reports whether it did. The node's share comes first, starting with
+// that of a handover, and within each kind the latest segment.
 func (d *downloader) runStep(ctx context.Context) (hasProgress bool, _ error) {
 	d.advanceTarget()
 	if hasProgress, err := d.completeTree(ctx); hasProgress || err != nil {
@@ -116,7 +115,8 @@ func (d *downloader) runStep(ctx context.Context) (hasProgress bool, _ error) {
 	if assessed := d.assessment.Load(); assessed != nil {
 		available = available.addRanges(assessed.heldRanges...)
 	}
-	for _, missing := range []Ranges{share, others} {
+	handedOver := d.selectUnconfirmed(share, d.handoverEnd)
+	for _, missing := range []Ranges{handedOver, share.subtractRanges(handedOver...), others} {
 		for _, part := range slices.Backward(missing.intersectRanges(available...).splitRanges(d.Network.Timing.GetSegmentEntryCount())) {
 			for ; part.First < part.End && ctx.Err() == nil; part.First = d.selectNextFirst(part) {
 				if time.Now().Before(d.backoffEnds[part.First]) {
@@ -195,8 +195,13 @@ func (d *downloader) selectSources(peers []protocol.MemberIndex) []protocol.Memb
 func (d *downloader) listSources(position uint64) []protocol.MemberIndex {
 	sources := d.ListHolders(position)
 	if position >= d.newRangeFirst {
-		for _, holder := range slices.Concat(d.Network.GetCurrentEpoch().Holders, d.formerHolders) {
-			if _, isResponsive := d.findInventory(holder); isResponsive && !slices.Contains(sources, holder) {
+		epoch, _ := d.findEpoch(position)
+		for _, holder := range slices.Concat(epoch.Holders, d.Network.GetCurrentEpoch().Holders) {
+			_, isResponsive := d.findInventory(holder)
+			if !isResponsive && position < d.handoverEnd && epoch.IsVersion4() { // After a restart, the first poll takes minutes.
+				_, isResponsive = d.Peers.GetRoundTripTime(holder)
+			}
+			if isResponsive && holder != d.Self && !slices.Contains(sources, holder) {
 				sources = append(sources, holder)
 			}
 		}
@@ -236,7 +241,8 @@ func (d *downloader) downloadChunk(ctx context.Context, missing Range) (hasProgr
 	}
 	var writer *chunkWriter
 	segment := missing.First / d.Network.Timing.GetSegmentEntryCount()
-	if parent, hasParent := d.findParent(segment); hasParent && missing.First >= d.newRangeFirst {
+	isUrgent := missing.First < d.handoverEnd && slices.Contains(d.getAssignment().getKeepers(segment), d.Self)
+	if parent, hasParent := d.findParent(segment); hasParent && missing.First >= d.newRangeFirst && !isUrgent {
 		if d.awaitedSince[segment].IsZero() {
 			d.awaitedSince[segment] = time.Now()
 		}

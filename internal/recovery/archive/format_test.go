@@ -52,7 +52,7 @@ func TestFormatsAndKeepersMatchTheGoldenVectors(t *testing.T) {
 	require.NoError(t, err)
 	vectors.AddBytes("chunk", content)
 	genesis := protocoltest.NewFixture(400, 4, 4).Genesis
-	assigned := newAssignment(genesis.Timing, protocol.NewNetwork(genesis).GetCurrentEpoch())
+	assigned := newAssignment(genesis.Timing, protocol.NewNetwork(genesis).GetCurrentEpoch().Configuration)
 	vectors.AddEncoding("assignment", assigned.hash)
 	var keepers []byte
 	for _, keeper := range assigned.getKeepers(7) {

@@ -33,21 +33,27 @@ func (s *Service) newPoller() *poller {
 
 func (s *Service) runPolls(ctx context.Context) {
 	for polls := s.newPoller(); ctx.Err() == nil; sleepFor(ctx, s.tickInterval) {
-		if s.getLedgerSize() == 0 || s.IsCatchingUp() {
-			continue
-		}
-		if err := polls.runRound(ctx); err != nil && ctx.Err() == nil {
-			s.Logger.Error("the archive's confirmations cannot be stored", "error", err)
-			s.metrics.failures.Inc()
+		if s.getLedgerSize() > 0 && !s.IsCatchingUp() {
+			polls.runRound(ctx, s.tickInterval)
 		}
 	}
 }
 
-// runRound polls all peers, one per tickInterval or within a quarter of the merge depth, and then counts the keepers.
-func (p *poller) runRound(ctx context.Context) error {
+// PollPeers asks all peers at once, and returns when each has responded or timed out. It lets a node with a full disk obtain
+// a confirmation before Run, with which it must not overlap. It repeats a round that confirms nothing, since connections may be opening.
+func (s *Service) PollPeers(ctx context.Context) {
+	const maxRoundCount = 2
+	for polls, count := s.newPoller(), 0; count < maxRoundCount && len(s.getConfirmedRanges(s.getAssignment())) == 0; count++ {
+		polls.runRound(ctx, 0)
+	}
+}
+
+// runRound polls all peers, one per maxInterval or within a quarter of the merge depth, and then counts the keepers.
+func (p *poller) runRound(ctx context.Context, maxInterval time.Duration) {
 	if time.Since(p.settledAt) >= p.mergeDepth {
 		p.settledSize, p.nextSettledSize, p.settledAt = p.nextSettledSize, p.getLedgerSize(), time.Now()
 	}
+	handoverEnd, _ := p.getHandoverEnds()
 	peers, startTime := p.listPeers(), time.Now().Round(0)
 	var group sync.WaitGroup
 	for _, index := range rand.Perm(len(peers)) {
@@ -60,10 +66,10 @@ func (p *poller) runRound(ctx context.Context) error {
 			p.sampleTimes[peer] = time.Now().Add(p.mergeDepth)
 		}
 		group.Go(func() { p.pollPeer(ctx, peer, isSampleDue) })
-		sleepFor(ctx, min(p.tickInterval, p.mergeDepth/4/time.Duration(len(peers))))
+		sleepFor(ctx, min(maxInterval, p.mergeDepth/4/time.Duration(len(peers))))
 	}
 	if group.Wait(); ctx.Err() != nil { // The end of ctx makes peers look silent.
-		return ctx.Err()
+		return
 	}
 	inventories := map[protocol.MemberIndex]inventory{p.Self: p.getOwnInventory()}
 	for _, peer := range peers {
@@ -80,11 +86,13 @@ func (p *poller) runRound(ctx context.Context) error {
 		}
 	}
 	confirmed.positions = newRanges(confirmed.positions...)
-	assessed := newAssessment(counts, assigned, p.settledSize)
-	share, others := p.listMissing(p.settledSize)
+	reportedSize := max(p.settledSize, handoverEnd)
+	assessed := newAssessment(counts, assigned, reportedSize)
+	assessed.inventories, assessed.settledSize = inventories, p.settledSize
+	share, others := p.listMissing(reportedSize)
 	assessed.MissingEntryCount = share.CountPositions() + others.CountPositions()
+	p.confirmation.Store(&confirmed)
 	p.assessment.Store(assessed)
-	return p.storeConfirmation(confirmed)
 }
 
 func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex, isSampleDue bool) {
@@ -107,18 +115,24 @@ func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex, isSamp
 		sampled := claimed[rand.IntN(len(claimed))]
 		position = sampled.First + rand.Uint64N(sampled.End-sampled.First)
 	}
-	holding, _ := claimed.findRange(position)
-	request := pageRequest{Range: Range{position, position + 1}, ledgerSize: min(holding.End, getSegmentRange(p.Network.Timing, position).End)}
-	root, err := p.readLogRoot(request.ledgerSize)
-	if err != nil { // This node cannot verify the sample.
-		return
-	}
-	if _, isValid := p.fetchPage(ctx, peer, request, root); !isValid {
+	if p.isSampleRefused(ctx, peer, claimed, position) {
 		p.metrics.failedSamples.Inc()
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.failedSamples[peer] = position
 	}
+}
+
+// isSampleRefused reports whether peer, which claims the positions claimed, fails to serve the entry at position. It is false if this node cannot verify that entry.
+func (s *Service) isSampleRefused(ctx context.Context, peer protocol.MemberIndex, claimed Ranges, position uint64) bool {
+	holding, _ := claimed.findRange(position)
+	request := pageRequest{Range: Range{position, position + 1}, ledgerSize: min(holding.End, getSegmentRange(s.Network.Timing, position).End, s.getLedgerSize())}
+	root, err := s.readLogRoot(request.ledgerSize)
+	if err != nil {
+		return false
+	}
+	_, isValid := s.fetchPage(ctx, peer, request, root)
+	return !isValid
 }
 
 // limitRanges keeps the longest ranges of an inventory, so that a false one costs no more to count than the keepers' true ones.

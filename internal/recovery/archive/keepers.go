@@ -24,10 +24,10 @@ type assignment struct {
 	keepers []protocol.MemberIndex
 }
 
-func newAssignment(timing protocol.Timing, epoch *protocol.Epoch) *assignment {
+func newAssignment(timing protocol.Timing, configuration *protocol.Configuration) *assignment {
 	a := &assignment{}
 	var encoded []byte
-	for index, member := range epoch.Members {
+	for index, member := range configuration.Members {
 		if member.State == protocol.MemberActive {
 			a.members, encoded = append(a.members, protocol.MemberIndex(index)), codec.AppendUint(encoded, uint64(index))
 		}
@@ -38,7 +38,7 @@ func newAssignment(timing protocol.Timing, epoch *protocol.Epoch) *assignment {
 
 // ListKeepers returns the active members of epoch that must hold segment.
 func ListKeepers(genesis *protocol.Genesis, epoch *protocol.Epoch, segment uint64) []protocol.MemberIndex {
-	a := newAssignment(genesis.Timing, epoch)
+	a := newAssignment(genesis.Timing, epoch.Configuration)
 	return rankNodes(a.members, segment, a.keeperCount)
 }
 

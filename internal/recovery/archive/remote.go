@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,8 +16,72 @@ import (
 // maxRemoteReadCount bounds the pages that the node fetches for clients at once. Further reads wait.
 const maxRemoteReadCount = 4
 
+// maxProbeCount bounds the claimed positions that findContinuation tries. The claims may be false.
+const maxProbeCount = 8
+
+// ErrNotPolled means that the node cannot tell yet whether any peer has an entry.
+var ErrNotPolled = errors.New("neither this node nor a reachable keeper has the requested entries, and the node has not polled its other peers yet")
+
 // FetchEntries is ReadEntries for any range of the ledger: it asks the keepers for what the node lacks. The entries may lack their envelopes.
+// A PrunedError names the next position at which it succeeds.
 func (s *Service) FetchEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
+	wasPolled := s.assessment.Load() != nil
+	entries, err := s.fetchAvailableEntries(ctx, first, end)
+	switch {
+	case !statestore.IsPruned(err):
+		return entries, err
+	case wasPolled || s.isRemoved(): // No peer responds to a removed node.
+		return nil, s.findContinuation(ctx, first, err)
+	}
+	for startTime := time.Now(); s.assessment.Load() == nil; sleepFor(ctx, s.tickInterval) {
+		if ctx.Err() != nil || s.IsCatchingUp() || time.Since(startTime) > 2*s.responseTimeout {
+			return nil, cmp.Or(ctx.Err(), ErrNotPolled)
+		}
+	}
+	return s.FetchEntries(ctx, first, end)
+}
+
+// findContinuation returns the PrunedError for the unavailable entry at position. It names the first later entry that the node obtains,
+// from the archive too. localErr is the result if that is not before the state store's base.
+func (s *Service) findContinuation(ctx context.Context, position uint64, localErr error) error {
+	later := Range{max(position+1, s.State.GetLogFormat().UntimedEntryCount), s.State.GetCoverage().FirstPosition}
+	var candidates []uint64
+	addStart := func(held Ranges) {
+		for _, part := range held.intersectRanges(later) {
+			if part.First > position+1 || !held.HasPosition(position) || position < s.State.GetLogFormat().UntimedEntryCount {
+				candidates = append(candidates, part.First)
+				return
+			}
+		}
+	}
+	for _, peer := range s.listPeers() {
+		claimed, _ := s.findInventory(peer)
+		addStart(claimed.held)
+	}
+	// The next segment has other keepers, whose claims may continue from an earlier position.
+	if next := getSegmentRange(s.Network.Timing, position).End; next >= later.First && len(s.ListHolders(next)) > 0 {
+		candidates = append(candidates, next)
+	}
+	slices.Sort(candidates)
+	candidates = slices.Compact(candidates)
+	candidates = candidates[:min(len(candidates), maxProbeCount)]
+	addStart(s.getConfirmedRanges(s.getAssignment()))
+	if readable := s.getReadableRanges().intersectRanges(Range{position + 1, protocol.MaxPosition}); len(readable) > 0 {
+		candidates = append(candidates, readable[0].First)
+	}
+	slices.Sort(candidates)
+	for _, candidate := range slices.Compact(candidates) {
+		if entries, err := s.fetchAvailableEntries(ctx, candidate, candidate+1); err == nil {
+			return &statestore.PrunedError{FirstPosition: candidate, FirstSlot: entries[0].Slot}
+		} else if !isMissing(err) {
+			return err
+		}
+	}
+	return localErr
+}
+
+// fetchAvailableEntries is FetchEntries, except that its PrunedError describes only the state store.
+func (s *Service) fetchAvailableEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
 	entries, localErr := s.ReadEntries(first, end)
 	if !statestore.IsPruned(localErr) {
 		return entries, localErr

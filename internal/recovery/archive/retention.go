@@ -3,57 +3,41 @@ package archive
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-const (
-	confirmationFileName = "confirmed"
-	// scrubIntervalDepths is the number of merge depths between two passes over all chunks: a day by default.
-	scrubIntervalDepths = 72
-)
+// scrubIntervalDepths is the number of merge depths between two passes over all chunks: a day by default.
+const scrubIntervalDepths = 72
 
-// confirmation is the positions that two thirds of their keepers held at the latest poll.
+// confirmation is the positions that two thirds of their keepers held at the latest poll. It is never stored.
 type confirmation struct {
 	assignmentHash protocol.Hash
 	positions      Ranges
-	// polledAt is when that poll began, by the wall clock, which also advances while the host is suspended. The file omits it.
+	// polledAt is when that poll began, by the wall clock, which also advances while the host is suspended.
 	polledAt time.Time
 }
 
-func readConfirmation(reader *codec.Reader) confirmation {
-	return confirmation{assignmentHash: protocol.ReadHash(reader), positions: readRanges(reader, math.MaxInt)}
-}
-
-// storeConfirmation replaces the confirmation and its file, which serves a start on a full disk.
-// It takes effect even if a full disk refuses the file, since deleting is the remedy for that.
-func (s *Service) storeConfirmation(next confirmation) error {
-	previous := s.confirmation.Swap(&next)
-	if previous.assignmentHash == next.assignmentHash && slices.Equal(previous.positions, next.positions) {
+// getConfirmedRanges returns the positions with a current confirmation under assigned. An older one does not count, because the keepers may have lost a range since.
+func (s *Service) getConfirmedRanges(assigned *assignment) Ranges {
+	confirmed := s.confirmation.Load()
+	if confirmed == nil || confirmed.assignmentHash != assigned.hash || time.Since(confirmed.polledAt).Abs() > s.mergeDepth+4*s.responseTimeout {
 		return nil
 	}
-	err := s.writeFile(confirmationFileName, next.positions.appendTo(next.assignmentHash.AppendTo(nil)))
-	if err != nil {
-		_ = s.FS.Remove(s.FS.PathJoin(s.Directory, confirmationFileName)) // It may confirm too much.
-	}
-	return err
+	return confirmed.positions
 }
 
-// selectDeletable returns the part of positions that the keepers have confirmed, and that the node is not configured or assigned to hold.
+// selectDeletable returns the part of positions that has a current confirmation, and that the node is not configured or assigned to hold.
 func (s *Service) selectDeletable(positions Ranges) Ranges {
-	assigned, confirmed := s.getAssignment(), s.confirmation.Load()
-	// The keepers may have lost a range while this node was down or syncing. Only a full disk cannot wait for the next poll.
-	isExpired := time.Since(confirmed.polledAt).Abs() > s.mergeDepth+4*s.responseTimeout && !s.IsSpaceCritical()
-	if !s.KeepsOnlyShare || confirmed.assignmentHash != assigned.hash || isExpired {
+	if !s.KeepsOnlyShare {
 		return nil
 	}
+	assigned := s.getAssignment()
 	// No node can verify the times of protocol version 1, so such entries are never downloaded and never deleted.
-	positions = confirmed.positions.intersectRanges(positions...).subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})
+	positions = s.getConfirmedRanges(assigned).intersectRanges(positions...).subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})
 	return positions.subtractRanges(assigned.selectShare(s.Network.Timing, s.Self, positions)...)
 }
 

@@ -45,6 +45,8 @@ type Service struct {
 	assignmentEpoch *protocol.Epoch
 	assignment      *assignment
 
+	handoverEpochs atomic.Pointer[handoverEpochs]
+
 	inventories  sync.Map // By peer: its latest inventory, while it responds.
 	confirmation atomic.Pointer[confirmation]
 	assessment   atomic.Pointer[assessment]
@@ -61,8 +63,6 @@ func NewService(config Config) *Service {
 	}}
 	s.mergeDepth = time.Duration(s.Network.Timing.MergeDepthMs) * time.Millisecond
 	s.tickInterval = min(time.Second, s.mergeDepth/16)
-	stored, _ := readOptionalFile(s.Store, s.FS.PathJoin(s.Directory, confirmationFileName), readConfirmation)
-	s.confirmation.Store(&stored)
 	s.metrics = newMetrics(s)
 	return s
 }
@@ -105,7 +105,7 @@ func (s *Service) getAssignment() *assignment {
 	s.assignmentMutex.Lock()
 	defer s.assignmentMutex.Unlock()
 	if epoch := s.Network.GetCurrentEpoch(); epoch != s.assignmentEpoch {
-		if next := newAssignment(s.Network.Timing, epoch); s.assignment == nil || next.hash != s.assignment.hash {
+		if next := newAssignment(s.Network.Timing, epoch.Configuration); s.assignment == nil || next.hash != s.assignment.hash {
 			s.assignment = next
 		}
 		s.assignmentEpoch = epoch

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // maxReportedRangeCount bounds Status.Ranges.
@@ -18,7 +20,7 @@ type KeptRange struct {
 	KeeperCount int
 }
 
-// Status is the result of the latest poll of all peers. It covers the entries that keepers have had time to fetch.
+// Status is the result of the latest poll of all peers. It covers the entries that keepers have had time to fetch, and those before a handover.
 type Status struct {
 	// KeeperCount is the number of keepers of each segment, and Quorum the number that confirms a range.
 	KeeperCount, Quorum int
@@ -28,12 +30,17 @@ type Status struct {
 	UnconfirmedEntryCount, UnavailableEntryCount uint64
 	// MissingEntryCount is the number of entries that this node must hold and has not downloaded.
 	MissingEntryCount uint64
+	// HandoverEntryCount is the number of unconfirmed entries that this node has from before it lost its roles. It does not wait for a poll.
+	HandoverEntryCount uint64
 }
 
 type assessment struct {
 	Status
 	// heldRanges has every position that some node claims, settled or not.
 	heldRanges Ranges
+	// inventories omits the peers that failed a sample. The holders of the entries before settledSize list them there.
+	inventories map[protocol.MemberIndex]inventory
+	settledSize uint64
 }
 
 func newAssessment(counts []copyCount, assigned *assignment, settledSize uint64) *assessment {
@@ -62,15 +69,16 @@ func newAssessment(counts []copyCount, assigned *assignment, settledSize uint64)
 	return result
 }
 
-// GetStatus returns the zero value before the first poll. It does not block.
-func (s *Service) GetStatus() Status {
+// GetStatus has only HandoverEntryCount before the first poll. It waits for no peer.
+func (s *Service) GetStatus() (status Status) {
 	if assessed := s.assessment.Load(); assessed != nil {
-		return assessed.Status
+		status = assessed.Status
 	}
-	return Status{}
+	status.HandoverEntryCount = s.countHandoverEntries()
+	return status
 }
 
-// ListWarnings returns what threatens the archive. It does not block.
+// ListWarnings returns what threatens the archive. It waits for no peer.
 func (s *Service) ListWarnings() (warnings []string) {
 	if err := s.workError.Load(); err != nil && *err != nil {
 		warnings = append(warnings, fmt.Sprintf("this node is not updating its archive: %v", *err))
@@ -79,6 +87,10 @@ func (s *Service) ListWarnings() (warnings []string) {
 	status := s.GetStatus()
 	if !s.Network.GetCurrentEpoch().IsVersion4() {
 		return warnings
+	}
+	if status.HandoverEntryCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("keep this node running, and keep its disk: it has %d ledger entries from its time as a signer or producer "+
+			"that their keepers have not confirmed yet", status.HandoverEntryCount))
 	}
 	if status.UnavailableEntryCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("no reachable node holds %d ledger entries of the archive: see archive.ranges", status.UnavailableEntryCount))
@@ -109,6 +121,7 @@ func newMetrics(s *Service) metrics {
 	addGauge("unconfirmed_entries", "Entries that some node holds, but fewer than two thirds of their keepers.", func(status Status) uint64 { return status.UnconfirmedEntryCount })
 	addGauge("unavailable_entries", "Entries that no reachable node holds.", func(status Status) uint64 { return status.UnavailableEntryCount })
 	addGauge("missing_entries", "Entries that this node must hold and has not downloaded.", func(status Status) uint64 { return status.MissingEntryCount })
+	addGauge("handover_entries", "Unconfirmed entries that this node has from its time as a signer or producer.", func(status Status) uint64 { return status.HandoverEntryCount })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "damaged_chunks_total", Help: "Files of the archive that were found damaged or missing."},
 		func() float64 { return float64(s.chunks.damagedCount.Load()) })
 	newCounter := func(name, help string) prometheus.Counter {

@@ -61,6 +61,7 @@ func (s *queryService) describeArchive() *client.ArchiveStatus {
 	description := &client.ArchiveStatus{
 		KeeperCount: status.KeeperCount, RequiredKeeperCount: status.Quorum, Ranges: []client.ArchiveRange{},
 		UnconfirmedEntryCount: status.UnconfirmedEntryCount, UnavailableEntryCount: status.UnavailableEntryCount, MissingEntryCount: status.MissingEntryCount,
+		HandoverEntryCount: status.HandoverEntryCount,
 	}
 	for _, kept := range status.Ranges {
 		description.Ranges = append(description.Ranges, client.ArchiveRange{FirstPosition: kept.First, EndPosition: kept.End, KeeperCount: kept.KeeperCount})

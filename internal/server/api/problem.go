@@ -10,6 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -67,7 +68,7 @@ func (s *queryService) convertToProblem(err error) *client.Problem {
 		return withReason("FF01", newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err))
 	case errors.Is(err, outbox.ErrBatchRefused):
 		return newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err)
-	case errors.Is(err, outbox.ErrReferenceAhead):
+	case errors.Is(err, outbox.ErrReferenceAhead), errors.Is(err, archive.ErrNotPolled):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "%v", err)
 	case errors.Is(err, outbox.ErrUnknownReference):
 		return newFieldProblem(http.StatusUnprocessableEntity, "batch", "%v", err)

@@ -1,10 +1,17 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"path/filepath"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
+	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
 const (
@@ -20,13 +27,56 @@ func (n *node) openArchive() {
 		Network: n.network, State: n.state, Logger: n.Logger,
 	})
 	n.archive = archive.NewService(archive.Config{
-		Store: store, KeepsOnlyShare: n.KeepsOnlyArchiveShare, Self: n.self, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry,
+		Store: store, KeepsOnlyShare: n.KeepsOnlyArchiveShare, Self: n.self, Registerer: n.registry,
 		IsCatchingUp:    func() bool { return n.GetStatus().State == client.NodeSyncing },
 		IsSpaceCritical: n.disk.IsSpaceCritical, ReportCorruption: n.reportReadError,
 	})
 }
 
+// connectArchive must precede the archive's first request or response.
+func (n *node) connectArchive(peers protocol.PeerView, send func(protocol.Envelope)) {
+	n.archive.Peers, n.archive.Send = peers, send
+}
+
+// confirmArchiveBeforePruning polls the keepers if a full disk makes the node prune before it runs. It uses a transport of its own,
+// which drops every other message, because the components that handle those would write to the disk.
+func (n *node) confirmArchiveBeforePruning() error {
+	if !n.KeepsOnlyArchiveShare || n.History.Retention == 0 || n.state.GetHead().Checkpoint.LedgerSize == 0 || !n.disk.IsSpaceCritical() {
+		return nil
+	}
+	n.Logger.Warn("the disk is nearly full: asking the archive's keepers which entries this node may delete")
+	config := n.newTransportConfig()
+	config.Registerer, config.IsReplacedKey, config.HandleHandoff, config.HandleRemoved = prometheus.NewRegistry(), nil, nil, nil
+	config.Handle = func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+		if messageType.GetRange() != protocol.FirstArchiveMessageType {
+			return nil
+		}
+		return n.archive.HandleFrame(from, messageType, payload)
+	}
+	peers, err := transport.Listen(config)
+	if err != nil {
+		return err
+	}
+	n.connectArchive(peers, func(envelope protocol.Envelope) { peers.Send(selectLane(envelope.Message), envelope) })
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { err = peers.Run(ctx) })
+	group.Go(func() { _ = n.archive.RunServer(ctx) }) // The keepers' disks may be full too.
+	group.Go(func() {
+		n.archive.PollPeers(ctx)
+		cancel()
+	})
+	select {
+	case <-n.done:
+		cancel()
+	case <-ctx.Done():
+	}
+	group.Wait()
+	return err
+}
+
 // keepEntries is statestore.Config.KeepEntries. The state store opens before the archive.
+// A copy that used the released reserve would leave no space for the next start, at which the keepers may have confirmed its entries.
 func (n *node) keepEntries(first, end uint64, yield func() error) error {
-	return n.archive.KeepEntries(first, end, yield)
+	return n.archive.KeepEntries(first, end, func() error { return errors.Join(yield(), n.disk.CheckSpaceBeyondReserve()) })
 }

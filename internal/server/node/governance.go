@@ -59,7 +59,7 @@ func (n *node) listUnconfirmedSigners() (signers []protocol.MemberIndex) {
 	return signers
 }
 
-// checkRemovals gives the keepers one merge depth to copy each epoch's last entries from its signers.
+// checkRemovals gives the keepers one merge depth to copy each epoch's last entries from its signers, and then requires that they have.
 func (n *node) checkRemovals(current, next *protocol.Configuration) error {
 	err := governance.CheckRemovals(current, current, next)
 	for previous := range n.iterateRecentTransitions(time.Duration(n.network.Timing.MergeDepthMs) * time.Millisecond) {
@@ -67,7 +67,10 @@ func (n *node) checkRemovals(current, next *protocol.Configuration) error {
 			err = cmp.Or(err, governance.CheckRemovals(previous, current, next))
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return n.archive.CheckRemovals(current, next)
 }
 
 // iterateRecentTransitions yields each epoch that ended at most maxAge before the head, with its successor, from the latest on.

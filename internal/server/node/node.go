@@ -149,9 +149,14 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	n.signerTracker = n.newSignerTracker()
 	n.metrics = newMetrics(n)
 	consensusSigner := n.Keys.newConsensusSigner()
-	if err := n.openNetwork(); err != nil {
+	n.openArchive()
+	if err := n.confirmArchiveBeforePruning(); err != nil {
 		return nil, err
 	}
+	if n.transport, err = transport.Listen(n.newTransportConfig()); err != nil {
+		return nil, err
+	}
+	n.connectArchive(n.transport, n.sendEnvelope)
 	if err := n.openSnapshots(consensusSigner); err != nil {
 		return nil, err
 	}
@@ -230,14 +235,13 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	return stored, nil
 }
 
-func (n *node) openNetwork() (err error) {
-	n.transport, err = transport.Listen(transport.Config{
+func (n *node) newTransportConfig() transport.Config {
+	return transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
 		AllowsDatagrams:      n.selectDatagramFilter(),
 		OptionalMessageTypes: optionalMessageTypes, IsReplacedKey: n.isReplacedKey, HandleHandoff: n.handleReplacedNodeFrame,
 		Dial: n.Hooks.Dial, WrapListener: n.Hooks.WrapListener, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,
-	})
-	return err
+	}
 }
 
 func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.StoredState) (err error) {

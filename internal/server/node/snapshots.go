@@ -14,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/diskmonitor"
 )
 
 const snapshotDirectoryName = "snapshots"
@@ -54,7 +55,6 @@ func (n *node) getSnapshotDirectory() snapshot.Directory {
 }
 
 func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
-	n.openArchive()
 	n.backfill = backfill.NewService(backfill.Config{
 		Network: n.network, Self: n.self, State: n.state, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
 		Archive: n.archive.Store, ListArchivingPeers: n.archive.ListHolders, IsStateUnconfirmed: func() bool { return n.snapshots.IsStateUnconfirmed() },
@@ -73,6 +73,9 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	}
 	if errors.Is(err, context.Canceled) {
 		err = nil // Every component stops as soon as it runs.
+	} else if errors.Is(err, diskmonitor.ErrOnlyReserveLeft) {
+		n.Logger.Warn("pruning stopped at entries that this node must keep, or that their keepers have not confirmed: enlarge the disk", "error", err)
+		err = nil
 	}
 	return errors.Join(err, n.disk.RestoreReserve())
 }

@@ -33,12 +33,15 @@ const (
 // ErrRemoved reports that a watched path was deleted or replaced.
 var ErrRemoved = errors.New("deleted or replaced while the node was running")
 
+// ErrOnlyReserveLeft refuses a write after which the next start could not prune.
+var ErrOnlyReserveLeft = errors.New("the disk has too little space beyond its reserve")
+
 type sample struct {
 	takenAt        time.Time
 	availableBytes uint64
 }
 
-// Monitor watches one directory. Only GetWarning and IsSpaceCritical may overlap with Run.
+// Monitor watches one directory. Only GetWarning, IsSpaceCritical and CheckSpaceBeyondReserve may overlap with Run.
 type Monitor struct {
 	FS        vfs.FS
 	Directory string
@@ -78,7 +81,20 @@ func (m *Monitor) RestoreReserve() error {
 	if !m.isReserveReleased {
 		return nil
 	}
+	m.isReserveReleased = false
 	return m.allocateReserve()
+}
+
+// CheckSpaceBeyondReserve returns ErrOnlyReserveLeft if a file of ReserveSizeBytes would use the space of a released reserve.
+func (m *Monitor) CheckSpaceBeyondReserve() error {
+	if !m.isReserveReleased {
+		return nil
+	}
+	usage, err := m.FS.GetDiskUsage(m.Directory)
+	if err == nil && usage.AvailBytes < 2*ReserveSizeBytes {
+		return ErrOnlyReserveLeft
+	}
+	return err
 }
 
 func (m *Monitor) allocateReserve() error {

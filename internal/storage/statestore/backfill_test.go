@@ -64,6 +64,29 @@ func (f *gapFixture) fillGaps(t *testing.T, store *Store) {
 	}
 }
 
+func TestMissingEntryNamesTheNextOneThatTheStoreServes(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	requireContinuation := func(gap Gap, err error) {
+		pruned, isPruned := errors.AsType[*PrunedError](err)
+		require.True(t, isPruned, err)
+		require.Equal(t, []any{gap.EndPosition, gap.EndSlot}, []any{pruned.FirstPosition, pruned.FirstSlot})
+	}
+	for _, gap := range f.store.GetCoverage().Gaps {
+		_, err := f.store.ReadEntries(gap.FirstPosition, 1)
+		requireContinuation(gap, err)
+		_, err = f.store.FindCoveredEnd(f.store.GetSelf()+1, gap.FirstPosition)
+		requireContinuation(gap, err)
+		requireContinuation(gap, f.store.GetCoverage().CheckRangeIsHeld(gap.FirstPosition-1, gap.EndPosition))
+	}
+	// The member's own history continues after a gap, however much the store has pruned.
+	pruneUpTo(t, f.store, f.chain.commits[57].certificate.Checkpoint.Slot)
+	for _, gap := range f.store.GetCoverage().Gaps {
+		_, err := f.store.ReadOwnEntry(gap.FirstPosition)
+		requireContinuation(gap, err)
+	}
+}
+
 func TestInstallationKeepsEveryEntryThatTheStoreServed(t *testing.T) {
 	t.Parallel()
 	f := newGapFixture(t)

@@ -76,6 +76,28 @@ func (c *Coverage) newError() *PrunedError {
 	return &PrunedError{FirstPosition: c.FirstPosition, FirstSlot: c.BaseSlot + 1}
 }
 
+// newErrorAt returns the error for the missing entry at position, which an earlier range may follow.
+func (c *Coverage) newErrorAt(position uint64) *PrunedError {
+	for _, earlier := range c.earlierRanges {
+		if position < earlier.FirstPosition && earlier.FirstPosition < earlier.head.Checkpoint.LedgerSize {
+			return earlier.newError()
+		}
+	}
+	return c.newError()
+}
+
+// limitToGap makes err, the result of a read of one of the member's entries, name the end of that entry's gap.
+func (c *Coverage) limitToGap(err error) error {
+	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned && pruned.EntryPosition != nil {
+		for _, gap := range c.Gaps {
+			if gap.FirstPosition <= *pruned.EntryPosition && *pruned.EntryPosition < gap.EndPosition {
+				pruned.FirstPosition, pruned.FirstSlot = gap.EndPosition, gap.EndSlot
+			}
+		}
+	}
+	return err
+}
+
 // CountGapEntries returns the number of ledger entries in all gaps.
 func (c *Coverage) CountGapEntries() (count uint64) {
 	for _, gap := range c.Gaps {
@@ -150,7 +172,7 @@ func (s *finalState) FindCoveredEnd(member protocol.MemberIndex, from uint64) (u
 		if selected, head := coverage.selectRange(from, Head{}); selected != coverage {
 			return head.Checkpoint.LedgerSize, nil
 		}
-		return 0, coverage.newError()
+		return 0, coverage.newErrorAt(from)
 	}
 	for _, gap := range coverage.Gaps {
 		if from < gap.FirstPosition {

@@ -137,7 +137,7 @@ func (s *pruner) advanceBase(earlier earlierRange, lastSlot protocol.Slot) (*Cov
 // CheckRangeIsHeld returns a PrunedError if [first, end) starts in an earlier range and continues beyond it.
 func (c *Coverage) CheckRangeIsHeld(first, end uint64) error {
 	if selected, head := c.selectRange(first, Head{}); selected != c && end > head.Checkpoint.LedgerSize && head.Checkpoint.LedgerSize < c.FirstPosition {
-		return c.newError()
+		return c.newErrorAt(head.Checkpoint.LedgerSize)
 	}
 	return nil
 }

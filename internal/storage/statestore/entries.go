@@ -25,6 +25,9 @@ func (s *ledgerReader) FindEntry(key protocol.OperationKey) (ledger.Entry, bool,
 	}
 	position := consumption.Position
 	entry, err := s.readOwnEntry(s.waitForAppliedHead(), position)
+	if err != nil && key.Member == s.config.Self {
+		err = s.GetCoverage().limitToGap(err)
+	}
 	if err == nil && entry.Operation.GetKey() != key {
 		err = fmt.Errorf("%w: %s maps ID %s of member %d to position %d, which does not hold it", ErrCorrupt, s.getPath(idIndexDirectory), key.ID, key.Member, position)
 	}
@@ -54,7 +57,8 @@ func (s *ledgerReader) findUnindexedEntry(key protocol.OperationKey) (ledger.Ent
 
 // ReadOwnEntry returns the entry at position, of which the member is a party, or a PrunedError.
 func (s *ledgerReader) ReadOwnEntry(position uint64) (ledger.Entry, error) {
-	return s.readOwnEntry(s.GetHead(), position)
+	entry, err := s.readOwnEntry(s.GetHead(), position)
+	return entry, s.GetCoverage().limitToGap(err)
 }
 
 // readOwnEntry prefers the member history, which spares a retry or an acceptance the decoding of a whole block.
@@ -94,7 +98,7 @@ func (s *ledgerReader) readEntries(head Head, from uint64, limit int) ([]ledger.
 		coverage, head := coverage.selectRange(from, head)
 		end := from + min(uint64(limit), head.Checkpoint.LedgerSize-from)
 		if from < coverage.FirstPosition {
-			return nil, coverage.newError()
+			return nil, coverage.newErrorAt(from)
 		}
 		return s.readEntryRange(coverage.BaseHeight, head, from, end)
 	})
