@@ -33,7 +33,7 @@ func TestManualHasNoBrokenLinkOrUnlistedPage(t *testing.T) {
 	t.Parallel()
 	repository := os.DirFS("../..")
 	manualPages := slices.Concat(must(fs.Glob(repository, "docs/*.md")), must(fs.Glob(repository, "docs/reference/*.md")))
-	isListed := map[string]bool{}
+	isListed, fragmentsByPage := map[string]bool{}, map[string][]string{}
 	for _, page := range slices.Concat(must(fs.Glob(repository, "*.md")), manualPages, []string{"journal/README.md"}) {
 		for _, link := range relativeLinkPattern.FindAllStringSubmatch(readProse(repository, page), -1) {
 			target, fragment := page, link[2]
@@ -44,7 +44,12 @@ func TestManualHasNoBrokenLinkOrUnlistedPage(t *testing.T) {
 			_, err := fs.Stat(repository, target)
 			if err != nil {
 				t.Errorf("%s has a broken link: %v", page, err)
-			} else if fragment != "" && !slices.Contains(listHeadingFragments(readProse(repository, target)), fragment) {
+				continue
+			}
+			if fragment != "" && fragmentsByPage[target] == nil {
+				fragmentsByPage[target] = listHeadingFragments(readProse(repository, target))
+			}
+			if fragment != "" && !slices.Contains(fragmentsByPage[target], fragment) {
 				t.Errorf("%s links to %s#%s, which matches no heading", page, target, fragment)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // history is a random sequence of honest, adversarial and invalid headers with the results of an unpruned DAG.
@@ -169,7 +170,7 @@ func assertEqualToReference(t *testing.T, reference *referenceDAG, expected *ref
 }
 
 func TestOrderIsTopologicalAndExtendsChainAncestors(t *testing.T) {
-	runSeeds(t, 30, 800, func(t *testing.T, h *history) {
+	runSeeds(t, testtier.SelectSeedCount(10, 30), 800, func(t *testing.T, h *history) {
 		best := h.findBest(h.slot)
 		order := getOrder(best)
 		assertEqual(t, "order length", best.ChainTotals.Blocks, uint64(len(order)))
@@ -205,7 +206,7 @@ func TestArrivalOrderChangesNothing(t *testing.T) {
 }
 
 func TestPruningAndRestoreChangeNothing(t *testing.T) {
-	runSeeds(t, 150, 800, func(t *testing.T, h *history) {
+	runSeeds(t, testtier.SelectSeedCount(30, 150), 800, func(t *testing.T, h *history) {
 		pruned, stored := New(h.config), []*protocol.Header(nil)
 		for index, header := range h.headers {
 			block, err := pruned.Insert(header)

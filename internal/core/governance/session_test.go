@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
@@ -286,7 +287,7 @@ func TestValidationsAreBoundedPerBlockAndPerMember(t *testing.T) {
 // TestRandomActionsKeepConfigurationValid relies on the checks in runBlock.
 func TestRandomActionsKeepConfigurationValid(t *testing.T) {
 	types := []governance.ActionType{governance.ActionPropose, governance.ActionVote, governance.ActionReady}
-	for seed := range uint64(10) {
+	for seed := range testtier.SelectSeedCount(3, 10) {
 		h, random := newHarness(t), rand.New(rand.NewPCG(seed, 0))
 		for range 40 {
 			names := []string{fmt.Sprintf("member-%03d", random.IntN(8))}

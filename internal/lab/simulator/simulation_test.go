@@ -113,6 +113,7 @@ func TestSeedDeterminesRun(t *testing.T) {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	testtier.RequireFull(t)
 	const seedCount = 1000
 	for name, bug := range map[string]Bug{"no chain check": BugNoSlotChainCheck, "no fsync": BugNoSyncBeforeVote, "small quorum": BugSmallQuorum} {
 		t.Run(name, func(t *testing.T) {

@@ -54,6 +54,7 @@ func TestActivationRefusesNoTransfer(t *testing.T) {
 }
 
 func TestSlotVotesResumeAfterASplit(t *testing.T) {
+	testtier.RequireFull(t)
 	const splitAt, healedAt = 5 * time.Second, 65 * time.Second
 	config := newTenSignerConfig(100*time.Second, Fault{Kind: FaultPartition, At: splitAt, Duration: healedAt - splitAt, Members: listMemberRange(0, 4)})
 	result := runOrFail(t, config)

@@ -16,3 +16,11 @@ func RequireFull(t testing.TB) {
 		t.Skip("set LINDQVIST_TESTS=full to run this slow test")
 	}
 }
+
+// SelectSeedCount returns the count of the selected set.
+func SelectSeedCount(quickCount, fullCount uint64) uint64 {
+	if IsFull() {
+		return fullCount
+	}
+	return quickCount
+}

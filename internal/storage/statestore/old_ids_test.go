@@ -16,6 +16,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // agedLedger is a store whose entries span many duplicate windows. Half of their IDs are dated.
@@ -125,6 +126,7 @@ func (a *agedLedger) measureReads(t *testing.T, member protocol.MemberIndex, isD
 }
 
 func TestReadsPerNewIDDoNotGrowWithTheLedgersAge(t *testing.T) {
+	testtier.RequireFull(t)
 	for _, prunes := range []bool{false, true} {
 		for _, entryCount := range []int{5_000, 50_000} {
 			t.Run(fmt.Sprintf("%d entries, prunes %t", entryCount, prunes), func(t *testing.T) {

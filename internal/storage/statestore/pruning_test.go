@@ -208,10 +208,12 @@ func (c *testChain) commitRemainder(t *testing.T, store *Store) {
 }
 
 func TestInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
+	t.Parallel()
 	versiontest.RunOnVersions(t, checkInterruptedInstallationLeavesTheOldOrTheNewState)
 }
 
 func checkInterruptedInstallationLeavesTheOldOrTheNewState(t *testing.T) {
+	t.Parallel()
 	chain := newTestChain(t, 12, 60)
 	complete, snapshot := captureSnapshot(t, chain, 45)
 	requireEqual(t, "the snapshot omits old IDs", true, snapshot.FirstKeyPosition > 0)

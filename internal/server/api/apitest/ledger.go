@@ -73,7 +73,7 @@ func NewLedgerWithSecondaryFrom(t testing.TB, startTime time.Time, fixture *prot
 		protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey())))
 	l := newLedger(t, 1, startTime, fixture)
 	l.Nodes = append(l.Nodes, l.startNode(0))
-	t.Cleanup(l.stopGoroutines) // It must precede the cleanups of that node.
+	l.registerCleanup() // It must precede the cleanups of that node.
 	return l
 }
 
@@ -84,10 +84,13 @@ func newLedger(t testing.TB, nodeCount int, startTime time.Time, fixture *protoc
 	for member := range protocol.MemberIndex(nodeCount) {
 		l.Nodes = append(l.Nodes, l.startNode(member))
 	}
-	t.Cleanup(l.stopGoroutines)
+	l.registerCleanup()
 	l.executor = ledger.NewExecutor(l.network, l.Nodes[0].store, l.Nodes[0].store.GetHead().Summary)
 	return l
 }
+
+// registerCleanup uses OnceFunc to drop its reference to l, since package testing retains the cleanups of parallel tests.
+func (l *Ledger) registerCleanup() { l.t.Cleanup(sync.OnceFunc(l.stopGoroutines)) }
 
 func (l *Ledger) stopGoroutines() {
 	l.cancel()

@@ -13,6 +13,7 @@ import (
 	"github.com/dchest/siphash"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
@@ -53,6 +54,7 @@ func requireKeys(t *testing.T, index *Index, keyCount, step uint64) {
 }
 
 func TestAbsentKeyCostsAboutOneReadAtAnySize(t *testing.T) {
+	testtier.RequireFull(t)
 	const lookupCount = 2000
 	for _, keyCount := range []uint64{63_000, 630_000} {
 		var readCount atomic.Int64
