@@ -28,7 +28,7 @@ func checkRandomFaultsWithRelays(tb testing.TB, seedCount uint64) {
 }
 
 func TestRandomFaultsKeepPromisesWithRelays(t *testing.T) {
-	checkRandomFaultsWithRelays(t, selectSeedCount(8, 40))
+	checkRandomFaultsWithRelays(t, testtier.SelectSeedCount(8, 40))
 }
 
 // BenchmarkRandomFaultsWithRelays is the long form of the test.

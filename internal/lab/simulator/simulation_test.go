@@ -28,14 +28,6 @@ func newWANConfig(memberCount, producerCount, signerCount int, duration time.Dur
 	}
 }
 
-// selectSeedCount returns the count of the selected test tier.
-func selectSeedCount(quickCount, fullCount uint64) uint64 {
-	if testtier.IsFull() {
-		return fullCount
-	}
-	return quickCount
-}
-
 func runOrFail(t *testing.T, config Config) Result {
 	t.Helper()
 	result, err := Run(config)
@@ -90,7 +82,7 @@ func checkStall(t *testing.T, result Result, from, to time.Duration) {
 
 func TestRandomFaultsKeepPromises(t *testing.T) {
 	var epochCount, segmentCount, tieBreakViewCount uint64
-	RunSeeds(t.Context(), 0, selectSeedCount(40, 600), NewRandomConfig, func(_ uint64, result Result, err error) {
+	RunSeeds(t.Context(), 0, testtier.SelectSeedCount(40, 600), NewRandomConfig, func(_ uint64, result Result, err error) {
 		if err != nil {
 			t.Error(err)
 		}
@@ -105,7 +97,7 @@ func TestRandomFaultsKeepPromises(t *testing.T) {
 
 func TestSeedDeterminesRun(t *testing.T) {
 	t.Parallel()
-	for seed := range selectSeedCount(4, 12) {
+	for seed := range testtier.SelectSeedCount(4, 12) {
 		if first, second := runOrFail(t, NewRandomConfig(seed)), runOrFail(t, NewRandomConfig(seed)); !reflect.DeepEqual(first, second) {
 			t.Errorf("seed %d took %d steps, then %d", seed, first.StepCount, second.StepCount)
 		}

@@ -135,7 +135,7 @@ func newCommitteeChange() Config {
 
 func TestSubscribersReplaceTheWholeCommittee(t *testing.T) {
 	t.Parallel()
-	for seed := range selectSeedCount(1, 10) {
+	for seed := range testtier.SelectSeedCount(1, 10) {
 		config := newCommitteeChange()
 		config.Seed = seed
 		result := runOrFail(t, config)

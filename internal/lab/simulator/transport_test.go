@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // TCP is the fallback where UDP is blocked. It delivers in order, so it gives each seed another schedule than datagrams do.
@@ -12,8 +14,8 @@ func TestRandomFaultsAndTheGenericAdversaryAreSurvivedOnTCP(t *testing.T) {
 		newConfig func(seed uint64) Config
 		seedCount uint64
 	}{
-		"random":    {NewRandomConfig, selectSeedCount(10, 100)},
-		"adversary": {NewAdversaryConfig, selectSeedCount(2, 25)},
+		"random":    {NewRandomConfig, testtier.SelectSeedCount(10, 100)},
+		"adversary": {NewAdversaryConfig, testtier.SelectSeedCount(2, 25)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			RunSeeds(t.Context(), 0, search.seedCount, func(seed uint64) Config {
