@@ -8,7 +8,7 @@ A node either kept 56 TB a year or pruned, and nothing connected one member's pr
 the retention period paid for one more duplicate window, and then refused every payment for good (4 of 4 runs, with no warning at any node). Subscribers made that worse:
 only signers and producers still receive other members' memos, so their pruning alone decides whether a memo survives.
 
-[The manual](../docs/archive.md) has the rules. The design was: files of 2^20 positions, 20 keepers each, and pruning that waits until two thirds of them have confirmed a segment.
+[The manual](../docs/operations.md#the-archive) has the rules. The design was: files of 2^20 positions, 20 keepers each, and pruning that waits until two thirds of them have confirmed a segment.
 
 ## Decisions
 

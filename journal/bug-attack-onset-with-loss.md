@@ -11,7 +11,7 @@ Found in [the measurements under packet loss](packet-loss.md#what-is-left).
 - Honest blocks cited blocks that [a region lacked](bug-byzantine-region-voids-reports.md).
 - Large Byzantine blocks made routers look busy, so they resent one copy at a time, to a censoring producer in one case of three.
 
-**Fix.** [Coordination](../docs/architecture.md#coordination), which a finality lag also starts. On a slow network, a fifth of the producers' delays suffice to detect loss. Resends go to two and then three producers.
+**Fix.** [Coordination](../docs/consensus.md#coordination), which a finality lag also starts. On a slow network, a fifth of the producers' delays suffice to detect loss. Resends go to two and then three producers.
 
 Figures continue [the other entry's](bug-byzantine-region-voids-reports.md): six attacks with three seeds each.
 

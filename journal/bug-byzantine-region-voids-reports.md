@@ -7,7 +7,7 @@ Found by the lab's attack `false-region-large`, which was written to test [the r
 **Cause.** Honest producers cited the withheld blocks, and the victim region accepted every later block 3 to 6 s late, while every certificate needed it.
 The only defense was to blame producers, and two regions that blame each other are symmetric.
 
-**Fix.** With 25 or more producers, nodes [coordinate](../docs/architecture.md#coordination), and a region's reports no longer count. Votes break the symmetry:
+**Fix.** With 25 or more producers, nodes [coordinate](../docs/consensus.md#coordination), and a region's reports no longer count. Votes break the symmetry:
 an attacker that does not vote has no say in availability, and one that votes makes the victims unnecessary. No rule of the ledger changed.
 
 Figures are the p99 of the worst 10 s in seconds, with 50 simulated nodes on `harsh`, 8,000/s and 1% loss, over the first 15 s of an attack. Each is the mean

@@ -7,7 +7,7 @@ the nodes', with a pacs.004 that has only that reference. It returns the first p
 
 **Cause.** The [wait for a later checkpoint](bug-lagging-node-returns-earlier-payment.md) took the time of the request from the command's clock, and the checkpoint had already passed that.
 
-**Fix.** `waitForLaterSearch` takes it from the node's status, which has the [network's time](../docs/clocks.md).
+**Fix.** `waitForLaterSearch` takes it from the node's status, which has the [network's time](../docs/consensus.md#clocks).
 
 **Other uses of the clock.** The planner's dates and deadlines, the expiry of an offer and the `Signer` use the ledger time. Otherwise the client commands and the Go client only measure durations, and stamp `--report`.
 

@@ -28,7 +28,7 @@ give the one-minute load average at each start, which includes the previous run.
 sustained 6,000/s at 16 nodes with 130 µs per transaction, against 149 µs here. The rates describe this CPU budget, not
 either protocol on dedicated machines. Each row is one run on a new network, and every measurement run is listed.
 
-Node i is in region i mod 5, with the `wan` round trips of [the devnet](../docs/devnet.md) and no loss. A userspace TCP proxy
+Node i is in region i mod 5, with the `wan` round trips of [the devnet](../docs/development.md#devnets) and no loss. A userspace TCP proxy
 gave each CometBFT link the same delay. Load is open loop, 500 B on average, batched per node every 10 ms. Latency runs from
 the scheduled submission until the receiving node has committed. A rate is sustained if at least 97% of it becomes final in a
 60 s window and nothing is refused or lost.

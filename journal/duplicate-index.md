@@ -62,7 +62,7 @@ The benchmark does not separate the index from the [account table](account-store
 ## What it costs
 
 The filters grow with the window: 12 bits per ID are 989 MiB for a full day at the peak rate. That was only calculated, so
-the index was then run at full size, with the commands in [storage](../docs/storage.md#memory-with-a-full-duplicate-window).
+the index was then run at full size, with the commands in [storage](../docs/storage.md#the-duplicate-index).
 Over 36 hours of IDs, its filters stayed between 1,014 and 1,116 MiB from hour 24 on, and the process peaked at 1,198 MiB.
 A fresh ID then took 1.7 to 4.9 µs, with the files in memory, against 0.7 to 1.7 µs in the first four hours.
 

@@ -25,7 +25,7 @@ The bound at 200 Mbit/s is 150 ms for a block's shards, and a payload of about h
 
 ## Design
 
-[The manual](../docs/network.md#full-links) has the rules. Three choices matter.
+[The manual](../docs/consensus.md#transport) has the rules. Three choices matter.
 
 **The rate comes from acknowledgments.** Acknowledged bytes left the uplink one minimum round trip earlier. Shifted by that time, the deliveries of all
 peers add up to the link's output, for TCP and datagrams alike. While nearly all of them show a queue, that output is the capacity. One burst suffices.

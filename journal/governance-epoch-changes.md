@@ -69,7 +69,7 @@ It now names a separate wire version. No second version exists, so an upgrade be
 
 `lindqvist-lab bench --scenario NAME --rate 2000 --accounts 1000000`: 16 nodes on `wan` for 200 s, on one shared and
 overloaded machine, with seeds 1 and 2. The history checker found no violation. Transfers at a node that is down or cut off
-are [left out](../docs/benchmarking.md#how-figures-are-measured). A committee change takes 4 to 5 s if all members vote at once.
+are [left out](../docs/development.md#benchmarks). A committee change takes 4 to 5 s if all members vote at once.
 
 | Scenario | Overall p99 | p99 of the worst phase and region | Limit |
 |---|---|---|---|

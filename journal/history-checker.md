@@ -19,7 +19,7 @@ answers, too many for a search over possible orders.
 
 The checker knows what was sent, because the workload derives from a seed. It streams the final order in pages, each from
 another node, and compares each recorded answer, event, balance and root with the replay at that position. Its state is
-one balance per account and one record per request. The rules are listed in [benchmarking](../docs/benchmarking.md).
+one balance per account and one record per request. The rules are listed in [benchmarking](../docs/development.md#benchmarks).
 
 Three details decide whether its verdict can be trusted:
 

@@ -10,7 +10,7 @@ nominated with a third lying, and all of them on `harsh`: a leader chose the cha
 and 7.2 s on `harsh`.
 
 Version 2 lets a signer vote at every slot, for blocks that may conflict. A split then costs one later vote, not a view
-change. [docs/checkpoints.md](../docs/checkpoints.md) has the rules, [the review](slot-votes-review.md) the safety
+change. [docs/checkpoints.md](../docs/consensus.md#checkpoints) has the rules, [the review](slot-votes-review.md) the safety
 argument, and [block-availability.md](block-availability.md) and [rounds.md](rounds.md) the rules around the votes.
 
 Figures are p99 in seconds, from `lindqvist-lab simulate` at 8,000 transfers/s unless marked as real. Each is the mean of 2

@@ -120,4 +120,4 @@ GOMAXPROCS=1 lindqvist-lab join --entries 4000000 --duration 4m30s
 | Third | Replay of 6.7 million entries on one core | 73 s, 1,059 MiB |
 
 `lindqvist-lab bench` checks the whole history of such a join, given `--merge-depth 20s --max-replay-entries 1000` and a
-[fault schedule](../docs/benchmarking.md#fault-format) with `wipe` and `restart`.
+[fault schedule](../docs/development.md#benchmarks) with `wipe` and `restart`.

@@ -9,7 +9,7 @@ as much from its uplink. Four fifths of the payload are memos that it cannot dec
 
 ## Decision
 
-From protocol version 4 on, a node without a role takes filtered blocks and certificates from one holder. [The manual](../docs/network.md#subscribers) has the rules.
+From protocol version 4 on, a node without a role takes filtered blocks and certificates from one holder. [The manual](../docs/consensus.md#subscribers) has the rules.
 
 | Question | Choice | Rejected |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A successor for a ledger without a quorum
 
-**Status:** In force. [The procedure](../docs/successor.md) is tested on real processes.
+**Status:** In force. [The procedure](../docs/governance.md#founding-a-successor) is tested on real processes.
 
 ## Problem
 

@@ -17,5 +17,6 @@ func main() {
 		labcommands.NewBenchCommand(), labcommands.NewHostCommand(), labcommands.NewCampaignCommand(), labcommands.NewDevnetCommand(), labcommands.NewNodeCommand(),
 		labcommands.NewSimulateCommand(), labcommands.NewJoinCommand(), labcommands.NewCheckPromisesCommand(), operatorcommands.NewVersionCommand(),
 	)
+	root.AddCommand(labcommands.NewHelpTopics()...)
 	os.Exit(operatorcommands.Execute(root))
 }

@@ -22,13 +22,28 @@ type manual struct {
 	searchPath string
 }
 
+// successorHeading starts the last section of governance.md, whose blocks repeat commands of the earlier sections.
+const successorHeading = "\n## Founding a successor\n"
+
+// readManual returns the blocks of a page, without those after successorHeading.
 func readManual(t *testing.T, name string) *manual {
+	text, _, _ := strings.Cut(string(readFile(t, "..", "..", "docs", name)), successorHeading)
+	return parseManual(t, text)
+}
+
+// readSuccessorManual returns the blocks after successorHeading.
+func readSuccessorManual(t *testing.T) *manual {
+	_, text, _ := strings.Cut(string(readFile(t, "..", "..", "docs", "governance.md")), successorHeading)
+	return parseManual(t, text)
+}
+
+func parseManual(t *testing.T, text string) *manual {
 	executable, err := os.Executable()
 	devnettest.RequireNoError(t, err)
 	directory := t.TempDir()
 	devnettest.RequireNoError(t, os.Symlink(executable, filepath.Join(directory, "lindqvist")))
 	m := &manual{t: t, hasRun: map[string]bool{}, searchPath: directory + string(os.PathListSeparator) + os.Getenv("PATH")}
-	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(readFile(t, "..", "..", "docs", name)), -1) {
+	for _, match := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(text, -1) {
 		m.hasRun[match[1]] = false
 	}
 	return m

@@ -90,3 +90,17 @@ func TestOperatorSeesWhatIsWrong(t *testing.T) {
 		fetchWithoutToken(t, nodes[0].APIURL+"/readyz", http.StatusServiceUnavailable)
 	})
 }
+
+func TestEveryAlertNamesASectionOfTheRunbook(t *testing.T) {
+	t.Parallel()
+	runbook := string(readFile(t, "../../docs/runbook.md"))
+	references := regexp.MustCompile(`See "([^"]*)"`).FindAllStringSubmatch(string(readFile(t, "../../packaging/prometheus/alerts.yml")), -1)
+	if len(references) == 0 {
+		t.Error("alerts.yml names no section")
+	}
+	for _, reference := range references {
+		if !strings.Contains(runbook, "# "+reference[1]+"\n") {
+			t.Errorf("an alert names the section %q, which runbook.md lacks", reference[1])
+		}
+	}
+}

@@ -3,7 +3,19 @@
 // A pair of members has at most one active connection per lane, used in both directions. Delivery is
 // best effort: a message can be lost when a queue overflows or a connection fails, and two messages
 // can be reordered when a connection is replaced. Far peers get the types of Config.AllowsDatagrams
-// over UDP, in any order. docs/network.md describes the protocol.
+// over UDP, in any order. docs/consensus.md has an overview.
+//
+// If both nodes dial at once, both keep the connection whose handshake the lower-indexed member completed last, and read
+// the other until it has drained. A dial uses the last known addresses of a host name, so a failed nameserver delays only
+// the first connection.
+//
+// Probes on each connection measure the round trip and the clock offset. A peer is not live while its connections are
+// closed or silent, or while it reports that it is catching up. Such a peer is no relay, and no round waits for its block.
+//
+// An epoch that changes a member's key or address closes its connections. A removed signer's node still accepts the members
+// of its last epoch, because it may be the only holder of that epoch's last certificate. A node whose identity key was
+// replaced may only hand its expired attempts to its member's other nodes, under the ALPN value
+// lindqvist/handoff/GENESIS_HASH.
 package transport
 
 import (

@@ -50,7 +50,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Fewer than two thirds of their keepers hold some of the ledger's entries.
-          description: See "Monitoring" in the archive's documentation.
+          description: See "The archive is at risk".
       - alert: LindqvistFinalitySlow
         expr: histogram_quantile(0.99, rate(lindqvist_checkpoint_delay_seconds_bucket[5m])) > 8
         for: 10m

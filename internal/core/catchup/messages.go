@@ -4,6 +4,13 @@
 // Headers come first: each is authenticated by the hash in a child or a certificate. Bodies then
 // download from several peers in parallel, straight to the block store. The package is
 // deterministic.
+//
+// Each fetch is charged to the peer whose block or nomination cites the missing block. A peer has a budget of imported
+// equivocations, each block a window of concurrent searches for unknown parents, and each producer a download rate for old
+// bodies. An honest producer must never cite more than these limits let the others fetch.
+//
+// For a recent block, a few members per region ask the nodes that produced, cited or voted for it, and the rest of the
+// region asks those members, because one holder cannot serve hundreds of copies.
 package catchup
 
 import (

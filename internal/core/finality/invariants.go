@@ -16,7 +16,7 @@ func (m *Machine) assertViewInvariants() {
 	}
 }
 
-// assertVoteIsJustified checks the rules of docs/checkpoints.md for a vote that is about to be signed.
+// assertVoteIsJustified checks the rules of docs/consensus.md for a vote that is about to be signed.
 func (m *Machine) assertVoteIsJustified(statement protocol.Statement) {
 	if !m.isSigner || !m.isResumed || statement.View.Epoch != m.epoch.Number {
 		invariant.ReportViolation("%s vote in view %s by a member that may not vote in it", statement.Kind, statement.View)

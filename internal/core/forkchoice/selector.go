@@ -1,6 +1,18 @@
 // Package forkchoice selects the block that a producer extends and the block that a
 // signer votes for. GHOSTDAG's blue score decides, except among nearly equal scores. No rule here affects
 // validity, color, order or safety: nodes that choose differently only delay a checkpoint.
+//
+// With a third of the signers missing, a certificate needs every other one, so signers apply further rules:
+//   - A signer votes for a round's best block once no missing block could beat it, or at the round's deadline, so that
+//     arrival order does not decide. While a better block is missing it lets the next round decide, because other signers
+//     may have voted for that one.
+//   - A later round does not win a tie by bypassing only blocks that were still in transit to its producer.
+//   - A score omits the blue blocks above the anchor that no quorum has listed, so a chain that only some signers hold does
+//     not split them.
+//
+// During coordination, a signer waits for a round's best block and holds each new preference for a while, because empty
+// Byzantine blocks arrive first. It prefers no block that omits acknowledged blocks of more than a third of the producers,
+// because such a chain would be finalized without any transfer.
 package forkchoice
 
 import (

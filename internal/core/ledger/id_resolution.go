@@ -16,7 +16,7 @@ const (
 
 // IDResolution is what the final ledger holds about one ID. Expiry markers share the key space of the other
 // operations, and an ID can be used again after the duplicate window, so the last entry under a key does not decide
-// its ID. An absent Entry has no Operation. See docs/submission.md.
+// its ID. An absent Entry has no Operation. See docs/ledger.md.
 type IDResolution struct {
 	Key protocol.OperationKey
 	// Entry is the first entry of the ID that is no rejection, or else its last rejection. It is never a marker.

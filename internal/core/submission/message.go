@@ -2,6 +2,22 @@
 // to which producers a node sends, and the Queue holds what a producer has received.
 //
 // The package is deterministic. Package outbox adds durability, statuses and concurrency.
+//
+// The Router sends at the send deadline: the round's start, less the delay to the producer and a margin that grows with the
+// load and with missed rounds. A large request goes to several blocks at once, and takes at most half of each. The Router
+// resends a batch in these cases:
+//   - The block omits it, is overdue, or is passed by finality. A small message then goes to several producers, and the
+//     Router avoids the first one. After repeated failures, some copies go to the farther producers, so a faulty near
+//     region cannot get them all.
+//   - Later blocks do not cite the block. The Router resends likewise, and avoids nobody.
+//   - The block is full, or the producer refuses for a quota. The Router resends one copy, once there is room.
+//
+// A needless resend is a duplicate that every node must process. So the timeouts grow with the delay of recent blocks, and
+// on full links, in an overload or while finality is behind, a resend has one copy.
+//
+// The Queue gives sending peers equal shares of a block, and counts each sender's copy of a batch separately, so no sender
+// can delay another's. It drops repeats, batches that a recent block holds, batches whose key has no authority, and batches
+// that missed their slot.
 package submission
 
 import (

@@ -9,7 +9,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
-// deriveRetryID follows docs/ledger.md.
+// deriveRetryID follows docs/reference/protocol.md.
 func deriveRetryID(id uuid.UUID) uuid.UUID {
 	const highMask, lowMask = 1<<12 - 1, 1<<62 - 1
 	digest, order := sha256.Sum256(id[:]), binary.BigEndian

@@ -29,7 +29,7 @@ func (c *checker) isBeforeProvenEpoch(refusal *response) bool {
 	return refusal.hasCode(client.CodeSyncing) && refusal.problem.IsRetryable && ownEpoch < provenEpoch && !wasReached && slices.ContainsFunc(c.checkpoints, isProvenEpoch)
 }
 
-// isUndecodedBulkRequest reports whether a saturated node refused a bulk request before it read the IDs (docs/submission.md, Overload).
+// isUndecodedBulkRequest reports whether a saturated node refused a bulk request before it read the IDs (docs/architecture.md, Overload).
 // The record has no other evidence of that than the node's message.
 func isUndecodedBulkRequest(refusal *response) bool {
 	path, _, _ := strings.Cut(refusal.path, "?")
@@ -38,8 +38,8 @@ func isUndecodedBulkRequest(refusal *response) bool {
 	return isBulk && isSaturated && refusal.hasCode(client.CodeOverloaded) && refusal.problem.IsRetryable
 }
 
-// isBeyondRetention reports whether the retention period explains problem (docs/snapshots.md, Requests for history that the node
-// lacks): the request needs an older entry, and is no look-up of one of the own member's entries.
+// isBeyondRetention reports whether the retention period explains problem (docs/reference/node.md, Requests for
+// missing history): the request needs an older entry, and is no look-up of one of the own member's entries.
 func (c *checker) isBeyondRetention(source *origin, problem *client.Problem) bool {
 	position, isFound := findRequestedPosition(source.path)
 	if problem.Position != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
-// hasOutdatedBatch reports whether the record explains the client.CodeOutdatedSignature of item (docs/submission.md, Client-signed
+// hasOutdatedBatch reports whether the record explains the client.CodeOutdatedSignature of item (docs/payments.md, Client-signed
 // batches): its node got an expired batch with that ID under a key that has changed. A look-up gets that code only at another
 // member's node, because the debtor's nodes have the new key.
 func (c *checker) hasOutdatedBatch(item *response) bool {

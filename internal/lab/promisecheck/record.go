@@ -98,7 +98,7 @@ type entry struct {
 	isExpiryMarker bool
 }
 
-// expiryMarkerMask is the value of docs/ledger.md.
+// expiryMarkerMask is the value of docs/reference/protocol.md.
 var expiryMarkerMask = uuid.MustParse("6b1de752-93ac-c83f-25d1-7a0eb649f384")
 
 // getMarkedID returns the ID of the expired transfer, if c is its marker.

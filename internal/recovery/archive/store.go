@@ -1,5 +1,9 @@
 // Package archive keeps the ledger's whole entries beyond the retention period. The log is divided into segments, each of which
-// has assigned keepers, and a node deletes a range only after those have confirmed it. docs/archive.md describes the rules.
+// has assigned keepers, and a node deletes a range only after those have confirmed it. docs/storage.md has an overview.
+//
+// The members of a region pass new entries along a binary tree, so signers and producers send them to each region once.
+// Downloads use only a part of the measured link, pause while the node is syncing or short of disk space, and never affect
+// readiness. Every node keeps the Merkle nodes above the segments, against which it verifies each downloaded page.
 package archive
 
 import (

@@ -1,5 +1,5 @@
 // Package backfill recovers a member's entries from the ranges that a snapshot skipped, and serves
-// such ranges to other members. docs/snapshots.md describes the rules.
+// such ranges to other members. docs/storage.md has an overview.
 package backfill
 
 import (

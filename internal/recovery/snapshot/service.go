@@ -1,5 +1,5 @@
 // Package snapshot takes and serves snapshots of the final state, starts a node from one, and deletes
-// history beyond the retention period. docs/snapshots.md describes the rules.
+// history beyond the retention period. docs/storage.md has an overview.
 //
 // Every node writes the same bytes at the same chain blocks. A manifest that more than a third of
 // the signers attest is therefore an honest node's, and it authenticates every chunk.

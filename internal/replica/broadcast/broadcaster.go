@@ -2,7 +2,12 @@
 //
 // The producer sends Reed-Solomon shards to a rotating set of relays in each region, and
 // each relay forwards its shard within the region. Dissemination affects speed only: consensus pulls
-// any block that it needs and lacks. docs/network.md describes the protocol.
+// any block that it needs and lacks. docs/consensus.md has an overview.
+//
+// The producer signs the header hash, the coding and a Merkle root over the shards, so a relay can withhold a shard but not
+// alter it. Relays are drawn anew for each producer and slot. If too few shards arrive in time, some relays request a
+// missing one from the producer, which then uses more relays in that region. Blocks and shards are limited per producer and
+// slot, so an equivocator exhausts only its own allowance.
 package broadcast
 
 import (

@@ -2,7 +2,7 @@
 //
 // Each signer codes the block itself, so its producer has no influence on the shards. A requester decodes only shards whose
 // Merkle root more signers have sent than can be Byzantine, so it decodes once, and that succeeds. Repair affects
-// speed only: consensus pulls any block that it needs and lacks. docs/network.md describes the protocol.
+// speed only: consensus pulls any block that it needs and lacks. docs/consensus.md has an overview.
 package repair
 
 import (

@@ -3,7 +3,7 @@
 //
 // The chain log is the source of truth, and a commit costs one fsync of it. Every other file is
 // derived: a background savepoint makes it durable, and Open replays the log from the savepoint.
-// docs/storage.md describes the files.
+// docs/reference/node.md describes the files.
 package statestore
 
 import (
