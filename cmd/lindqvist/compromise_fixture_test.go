@@ -224,7 +224,7 @@ func (c *compromise) stealTokenAndCounterLegs(secret string) {
 		require.NoError(c.t, err)
 		refusalText := "the counter leg is not signed"
 		if result.Reason == "DS02" { // The payment key is unchanged.
-			refusalText = "its counter leg is revoked"
+			refusalText = "a revoked API token requested the operation or its counter leg"
 		}
 		c.requirePaymentResult(isValid, client.Result{Operation: &result}, refusalText)
 	})
