@@ -15,7 +15,7 @@ The machine's load average was 55 to 220 on 32 cores, so their latencies say lit
 | `upgrade` from 0.3.0; `key-rotation`; `power-loss` | 12, 7; 12, 7; 14, 7 | No violation, and no missed limit |
 | `member-failover` | 10, 4 | No violation. The slowest payment took 5.4 s and the slowest credit 5.6 s, where the limit is 5 s. |
 | `committee-change` | 16, 7 | Not checked. Two of the seven new signers were cut off, so the node rightly refused the proposal. |
-| `committee-change` | 20, 10 | No violation. It missed its limits in the lead-in, and by the refusals of [nodes that gain a role](subscribers.md#a-new-role-costs-a-restart) or return from the partition. |
+| `committee-change` | 20, 10 | No violation. It missed its limits in the lead-in, and by the refusals of [nodes that gain a role](subscribers.md#a-new-role-replaces-the-replica) or return from the partition. |
 
 ## The outbox was one commit behind
 

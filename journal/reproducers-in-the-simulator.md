@@ -18,7 +18,7 @@ A single seed would report a fix after any change of the schedule of events. So 
 | `equivocation-flood-exceeds-limit` | 13.4 s, and 51 refusals | Fails with a silent third |
 | `network-change-is-slow` | 15.2 s | Fails with all links |
 | `resumption-on-long-paths` | 10.5 s until a checkpoint | Fails on `lan` |
-| `new-role-refuses-payments` | A refusal 2 s after the vote | Fails without the vote |
+| `new-role-refuses-payments` | A refusal 2 s after the vote | Fails without the vote. [Fixed since](subscribers.md#a-new-role-replaces-the-replica). |
 
 ## What the simulator does not show
 

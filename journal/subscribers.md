@@ -72,11 +72,24 @@ The design limited a block's core to a quarter of its bytes. We decided against 
 
 The attack costs a subscriber on a slower link only time, and names its producers in `unpositioned_bytes`.
 
-## A new role costs a restart
+## A new role replaces the replica
 
-The DAG cannot remove a block, so a node that gains a role reopens all components, including its API. In `committee-change` with 10 nodes at 500 transfers/s, the restarts coincided with 350 refusals as
-`syncing` or unreachable, part of which follow the scenario's partition. The history had no violation, but a refusal counts as an infinite latency, so the scenario misses its limit. We left the limit as it is.
-To avoid the restart, a signer would have to replace its filtered blocks in the background, and treat each descendant of one as absent in votes, acknowledgments and citations.
+The DAG cannot remove a block, so a node that gains a role needs a new consensus core. At first it reopened all components, including its API. In `committee-change` with 10 nodes at 500 transfers/s,
+the restarts coincided with 350 refusals as `syncing` or unreachable, part of which follow the scenario's partition. A refusal counts as an infinite latency, so the scenario missed its limit.
+
+| Option | Against it |
+|---|---|
+| Replace the filtered blocks in the background | Votes, acknowledgments and citations would each have to treat a descendant of one as absent. |
+| Keep the API's socket open, and hold requests during the restart | The requests that wait for finality still fail, since nothing can finalize them while the node drains. |
+| **Replace only the replica** | Chosen. The stores, the connections, the outbox and the API keep running. |
+
+The new replica starts from the stored state, as before. It has its own queues and timers, so no filtered block of the old one reaches it, and the block store forgets its cached blocks.
+It is `ready` at once if the old one was, because that one has just committed the last checkpoint.
+
+The first version discarded the old replica's deferred frames, which are the new epoch's first votes. `TestVotesOfTheNextEpochAreDeferred` found that. The restart had lost them too, but the checker exempts a process that has stopped.
+The new replica now replays them.
+
+In one run of the same scenario on three shared cores, the five replacements took 7 to 55 ms, and every phase met its limit, with a p99 of 1.2 to 2.0 s. The promotion of a secondary node still reopens everything, because it changes the node's index.
 
 ## What a subscriber cannot serve
 

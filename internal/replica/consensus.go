@@ -53,6 +53,9 @@ func newConsensus(replica *Replica, config Config, stored consensus.StoredState)
 		committedSlot: stored.Head.Checkpoint.Slot, advancedAt: now, resumedAt: now,
 		lagNotifier: lagNotifier{self: config.Core.Self, connected: replica.currentPeers.connected, notifiedAt: map[protocol.MemberIndex]time.Time{}},
 	}
+	if stored.IsCurrent {
+		c.resumedAt = config.Core.Network.StartTime
+	}
 	if config.Hooks.WrapMachine != nil {
 		c.machine = config.Hooks.WrapMachine(core, config.Core)
 	}

@@ -85,9 +85,19 @@ func (h *peerHandler) deferFrame(from protocol.MemberIndex, frame deferredFrame,
 	for range droppedCount {
 		h.driver.CountDrop(dropUnknownEpoch)
 	}
-	if h.network.GetCurrentEpoch() != checkedEpoch { // The new epoch's replay may have missed this frame.
+	// The new epoch's replay may have missed this frame.
+	if next := h.next.Load(); next != nil {
+		next.scheduleReplay()
+	} else if h.network.GetCurrentEpoch() != checkedEpoch {
 		h.scheduleReplay()
 	}
+}
+
+// adoptDeferredFrames replays the frames of previous, which never enters the epoch for which they wait. h has handled no frame yet.
+func (h *peerHandler) adoptDeferredFrames(previous *peerHandler) {
+	h.deferred = previous.deferred
+	previous.next.Store(h)
+	h.scheduleReplay()
 }
 
 // scheduleReplay processes the deferred frames again, outside the caller's goroutine.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,6 +42,8 @@ type peerHandler struct {
 	broadcaster *broadcast.Broadcaster
 	repairer    *repair.Repairer
 	deferred    *deferredFrames
+	// next is the handler of the replica that has replaced this one.
+	next atomic.Pointer[peerHandler]
 
 	blockVerifier      blockVerifier
 	subscriptionServer *subscription.Server

@@ -60,6 +60,8 @@ type Config struct {
 	Core   consensus.Config
 	Driver Driver
 	Hooks  Hooks
+	// Previous is the replica that has stopped with ErrRoleGained in this process, or nil.
+	Previous *Replica
 	// SampleSecret is random. It selects the batches of other members that a subscriber verifies.
 	SampleSecret [16]byte
 	// RunReconstruction is that of broadcast.Config, and RunCoding of repair.Config.
@@ -96,8 +98,11 @@ func New(config Config, stored consensus.StoredState) (*Replica, error) {
 		r.send = config.Hooks.WrapSend(r.send)
 	}
 	r.peers = newPeerHandler(config, r.send)
+	stored.IsCurrent = config.Previous != nil && config.Previous.Consensus.GetStatus(config.Driver.GetTime()).State == consensus.StateReady
 	var err error
-	r.Consensus, err = newConsensus(r, config, stored)
+	if r.Consensus, err = newConsensus(r, config, stored); err == nil && config.Previous != nil {
+		r.peers.adoptDeferredFrames(config.Previous.peers)
+	}
 	return r, err
 }
 
@@ -132,6 +137,9 @@ func (r *Replica) GetServingConditions() catchup.ServingConditions {
 
 // GetBacklog returns what waits for the disk.
 func (r *Replica) GetBacklog() Backlog { return r.sequencer.getBacklog() }
+
+// IsWriting reports whether a Write is incomplete.
+func (r *Replica) IsWriting() bool { return r.sequencer.isWriting() }
 
 func (r *Replica) applyEffects(released effects) {
 	for _, envelope := range released.envelopes {

@@ -11,7 +11,8 @@ import (
 // A vote or an acknowledgment states that its signer has synced the whole block and its unfinalized past. So a replica that
 // has been a subscriber never enters an epoch in which it has a role, and a holder starts without unfinalized filtered blocks.
 
-// ErrRoleGained asks the driver to start a new replica from the stored state, as a holder.
+// ErrRoleGained asks the driver to start a new replica from the stored state, as a holder, once IsWriting is false.
+// No event or timer of the old replica may reach the new one. The node's other components keep running.
 var ErrRoleGained = errors.New("the subscriber became a signer or producer")
 
 // isRoleGained reports whether commit gives a subscriber a role.

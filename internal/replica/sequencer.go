@@ -198,3 +198,9 @@ func (s *sequencer) getBacklog() Backlog {
 	defer s.mutex.Unlock()
 	return Backlog{len(s.blockLog.waiting) + len(s.blockLog.syncing) + len(s.voteLog.waiting), len(s.commits)}
 }
+
+func (s *sequencer) isWriting() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.blockLog.syncing)+len(s.voteLog.syncing)+len(s.commits) > 0
+}

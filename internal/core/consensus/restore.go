@@ -27,6 +27,8 @@ type StoredState struct {
 	EpochEnds       []*protocol.Certificate
 	VoteLog         [][]byte
 	IsVoteLogIntact bool
+	// IsCurrent is set if a Core that was ready has just committed Head. The new one then waits for no later checkpoint.
+	IsCurrent bool
 }
 
 // NewDAGConfig returns the DAG rules of network.
@@ -75,6 +77,9 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 		acknowledgments: acknowledgmentState{sentCounts: map[protocol.Turn]int{}},
 		missingBlocks:   missingBlockState{hasBody: map[protocol.Turn]bool{}},
 		production:      newProductionState(network, now, stored),
+	}
+	if stored.IsCurrent {
+		c.progress.startSlot = 0
 	}
 	c.fetcher = catchup.NewFetcher(catchup.Config{Network: network, Self: config.Self, Peers: config.Peers, Host: fetcherHost{c}})
 	c.selector = forkchoice.NewSelector(forkchoice.Config{Network: network, Self: config.Self, Peers: config.Peers, IsEquivocator: c.fetcher.IsEquivocator})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/simulator"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -20,8 +19,6 @@ const (
 	faultStart = 10 * time.Second
 	// quorumReturnTime is when the signers of newQuorumRestartConfig start again.
 	quorumReturnTime = 50 * time.Second
-	// promotedMember gains both roles in newRoleChangeConfig.
-	promotedMember = 6
 
 	maxFinalityLatency = 12 * time.Second
 	maxResumptionTime  = 5 * time.Second
@@ -41,9 +38,8 @@ var reproducers = map[string]reproducer{
 		firstSeed: 30003, seedCount: 40, findViolation: findSlowInterval,
 		newConfig: selectAttack("equivocation-flood", simulator.Scenario{MemberCount: 20, LossPercent: 5, Duration: 25 * time.Second}),
 	},
-	"network-change-is-slow":    {seedCount: 3, newConfig: newSingleLinkConfig, findViolation: findSlowInterval},
-	"resumption-on-long-paths":  {seedCount: 3, newConfig: newQuorumRestartConfig, findViolation: findSlowResumption},
-	"new-role-refuses-payments": {seedCount: 3, newConfig: newRoleChangeConfig, findViolation: findRefusalAtPromotedMember},
+	"network-change-is-slow":   {seedCount: 3, newConfig: newSingleLinkConfig, findViolation: findSlowInterval},
+	"resumption-on-long-paths": {seedCount: 3, newConfig: newQuorumRestartConfig, findViolation: findSlowResumption},
 }
 
 // newHarshConfig completes scenario with 300 ms between regions, and by default gives every member both roles.
@@ -86,13 +82,6 @@ func newQuorumRestartConfig(t *testing.T, seed uint64) simulator.Config {
 	return config
 }
 
-func newRoleChangeConfig(t *testing.T, seed uint64) simulator.Config {
-	config := newHarshConfig(t, seed, simulator.Scenario{MemberCount: promotedMember + 1, SignerCount: promotedMember, TransfersPerSecond: 100})
-	roles := governance.Roles{Member: fmt.Sprintf("member-%03d", promotedMember), IsProducer: true, IsSigner: true}
-	config.Faults = []simulator.Fault{{Kind: simulator.FaultEpochChange, At: faultStart, Change: &governance.Change{Roles: []governance.Roles{roles}}}}
-	return config
-}
-
 // findSlowInterval describes the first 10 s whose p99 exceeds maxFinalityLatency.
 func findSlowInterval(config simulator.Config, result simulator.Result) string {
 	const interval = 10 * time.Second
@@ -108,15 +97,6 @@ func findSlowResumption(_ simulator.Config, result simulator.Result) string {
 	index, _ := slices.BinarySearch(result.CommitTimes, quorumReturnTime)
 	if delay := result.CommitTimes[index] - quorumReturnTime; delay > maxResumptionTime {
 		return fmt.Sprintf("finality resumes after %s, and the limit is %s", delay, maxResumptionTime)
-	}
-	return ""
-}
-
-func findRefusalAtPromotedMember(_ simulator.Config, result simulator.Result) string {
-	for index, member := range result.RefusedMembers {
-		if member == promotedMember && result.RefusalTimes[index] > faultStart {
-			return fmt.Sprintf("member %d refuses a transfer at %s", member, result.RefusalTimes[index])
-		}
 	}
 	return ""
 }

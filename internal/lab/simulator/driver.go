@@ -33,6 +33,20 @@ func (p *process) StartTimer(delay time.Duration, run func()) broadcast.Timer {
 	return timer
 }
 
+// replicaDriver ends the timers of a replica once the process has replaced it.
+type replicaDriver struct {
+	*process
+	replicaNumber int
+}
+
+func (d replicaDriver) StartTimer(delay time.Duration, run func()) broadcast.Timer {
+	return d.process.StartTimer(delay, func() {
+		if d.replicaNumber == d.replacedReplicaCount {
+			run()
+		}
+	})
+}
+
 func (t *simulatedTimer) Reset(delay time.Duration) bool {
 	wasActive := t.Stop()
 	generation := t.generation

@@ -1,15 +1,25 @@
 package simulator
 
 import (
+	"fmt"
+	"time"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// restartAsHolder loses the unsynced writes, as the restart of a node's components does.
-func (n *simulatedNode) restartAsHolder() {
-	n.losePower()
-	n.outageCount--
-	n.runAfter(0, n.startProcess)
+// replaceReplica starts a holder in the same process, once the subscriber's writes are complete.
+func (p *process) replaceReplica() {
+	if p.replica.IsWriting() {
+		p.setAlarm(&p.deadlineAlarmAt, p.elapsed+time.Millisecond)
+		return
+	}
+	p.replacedReplicaCount, p.peerEvents, p.localEvents = p.replacedReplicaCount+1, nil, nil
+	if err := p.openReplica(); err != nil {
+		p.recordFailure(fmt.Errorf("replace the replica of member %d: %w", p.member, err))
+		return
+	}
+	p.advanceMachine()
 }
 
 func (s *simulation) recordUnscaledHeader(header *protocol.Header) {

@@ -144,6 +144,17 @@ func TestSubscribersReplaceTheWholeCommittee(t *testing.T) {
 	}
 }
 
+func TestSubscriberThatGainsARoleRefusesNoTransfer(t *testing.T) {
+	t.Parallel()
+	for seed := range testtier.SelectSeedCount(1, 5) {
+		config := newCommitteeChange()
+		config.Seed, config.Duration, config.Faults = seed, 10*time.Second, config.Faults[:1]
+		result := runOrFail(t, config)
+		require.EqualValues(t, 1, result.FinalEpoch)
+		require.False(t, slices.ContainsFunc(result.RefusalTimes, func(refusedAt time.Duration) bool { return refusedAt > config.Faults[0].At }), "seed %d", seed)
+	}
+}
+
 func TestCheckerFindsVotesForFilteredBlocks(t *testing.T) {
 	t.Parallel()
 	config := newCommitteeChange()

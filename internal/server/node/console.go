@@ -11,7 +11,7 @@ import (
 func (n *node) readGraph(ctx context.Context, slotCount protocol.Slot) (graph []console.GraphBlock, _ error) {
 	isBuilt := make(chan struct{})
 	buildGraph := func() {
-		core := n.replica.Consensus.GetCore()
+		core := n.replica.Load().Consensus.GetCore()
 		final, _, best := core.GetForkChoice()
 		graph = console.BuildGraph(final, best, core.GetDAG().GetTips(), slotCount)
 		close(isBuilt)

@@ -12,14 +12,17 @@ import (
 )
 
 // driver connects the replica to the node's clock, queues and transport.
-type driver struct{ *node }
+type driver struct {
+	*node
+	run *replicaRun
+}
 
 func (d driver) GetTime() time.Time { return d.clock.GetTime() }
 
 func (d driver) StartTimer(delay time.Duration, run func()) broadcast.Timer {
 	return time.AfterFunc(delay, func() {
 		select {
-		case <-d.done:
+		case <-d.run.done:
 		default:
 			run()
 		}
@@ -44,12 +47,12 @@ func (d driver) EnqueuePeerEvent(event consensus.Event) {
 		}
 	}
 	select {
-	case d.events <- event:
-	case <-d.done:
+	case d.run.events <- event:
+	case <-d.run.done:
 	}
 }
 
-func (d driver) EnqueueLocalEvent(event consensus.Event) { d.localEvents.addEvent(event) }
+func (d driver) EnqueueLocalEvent(event consensus.Event) { d.run.localEvents.addEvent(event) }
 
 func (d driver) EnqueueRequest(from protocol.MemberIndex, request protocol.Message) {
 	select {
@@ -77,7 +80,9 @@ func (d driver) StartWrite(write replica.Write) {
 
 func (d driver) HasRecentBlock(hash protocol.Hash) bool { return d.blocks.GetCachedBlock(hash) != nil }
 
-func (d driver) CountDrop(reason string) { d.metrics.droppedMessages.WithLabelValues(reason).Inc() }
+func (d driver) CountDrop(reason string) { d.countDrop(reason) }
+
+func (n *node) countDrop(reason string) { n.metrics.droppedMessages.WithLabelValues(reason).Inc() }
 
 // handleFrame processes one frame on its connection's goroutine. An error closes the connection.
 func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
@@ -102,7 +107,7 @@ func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.Messa
 		permit := n.acquirePermit(selectWorkClass(n.network.GetCurrentEpoch(), n.self, from, messageType))
 		defer permit.Release()
 	}
-	return n.replica.HandleFrame(from, replica.EncodedFrame{Type: messageType, Payload: payload})
+	return n.replica.Load().HandleFrame(from, replica.EncodedFrame{Type: messageType, Payload: payload})
 }
 
-func (n *node) sendEnvelope(envelope protocol.Envelope) { n.replica.SendEnvelope(envelope) }
+func (n *node) sendEnvelope(envelope protocol.Envelope) { n.replica.Load().SendEnvelope(envelope) }

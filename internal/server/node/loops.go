@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 )
@@ -50,9 +52,20 @@ func (q *localQueue) takeAll() []consensus.Event {
 
 // runCore is the only goroutine that touches the protocol state.
 func (n *node) runCore(ctx context.Context) error {
+	for {
+		err := n.runReplica(ctx, n.replica.Load())
+		if !errors.Is(err, replica.ErrRoleGained) {
+			return err
+		} else if err := n.replaceReplica(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *node) runReplica(ctx context.Context, run *replicaRun) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	machine := n.replica.Consensus
+	machine := run.Consensus
 	for {
 		select {
 		case <-ctx.Done():
@@ -60,15 +73,15 @@ func (n *node) runCore(ctx context.Context) error {
 		case <-timer.C:
 		case inspect := <-n.inspections:
 			inspect()
-		case <-n.localEvents.isReady:
-			for _, event := range n.localEvents.takeAll() {
+		case <-run.localEvents.isReady:
+			for _, event := range run.localEvents.takeAll() {
 				machine.ApplyEvent(n.clock.GetTime(), event)
 			}
-		case event := <-n.events:
+		case event := <-run.events:
 			now := n.clock.GetTime()
 			machine.ApplyEvent(now, event)
-			for range min(len(n.events), maxEventBatchCount) {
-				machine.ApplyEvent(now, <-n.events)
+			for range min(len(run.events), maxEventBatchCount) {
+				machine.ApplyEvent(now, <-run.events)
 			}
 		}
 		n.requestDueFlush() // Large bodies are written while they are executed.
@@ -87,7 +100,7 @@ func (n *node) runCore(ctx context.Context) error {
 			statusDelay = idleStatusInterval
 		}
 		timer.Reset(min(machine.GetDeadline().Sub(n.clock.GetTime()), statusDelay))
-		n.scheduler.SetCoreReserved(len(n.events) > 0)
+		n.scheduler.SetCoreReserved(len(run.events) > 0)
 		n.waitForDisk(ctx)
 	}
 }
@@ -119,7 +132,7 @@ func (n *node) applyCapacity() {
 func (n *node) requestDueFlush() (unwrittenBytes int) {
 	unwrittenBytes, needsFlush := n.blocks.GetBacklog()
 	if needsFlush {
-		n.replica.RequestBlockSync()
+		n.replica.Load().RequestBlockSync()
 	}
 	return unwrittenBytes
 }
@@ -127,7 +140,7 @@ func (n *node) requestDueFlush() (unwrittenBytes int) {
 func (n *node) waitForDisk(ctx context.Context) {
 	for ctx.Err() == nil {
 		unwrittenBytes := n.requestDueFlush()
-		if unwrittenBytes < n.network.GetCurrentEpoch().Parameters.ScaleLimit(maxUnwrittenBytes) && !n.replica.GetBacklog().IsFull() {
+		if unwrittenBytes < n.network.GetCurrentEpoch().Parameters.ScaleLimit(maxUnwrittenBytes) && !n.replica.Load().GetBacklog().IsFull() {
 			return
 		}
 		time.Sleep(time.Millisecond)
@@ -149,7 +162,7 @@ func (n *node) completeLogWrite(write replica.Write) error {
 		return err
 	}
 	n.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())
-	n.replica.CompleteWrite(write.Store)
+	n.replica.Load().CompleteWrite(write.Store)
 	return nil
 }
 
@@ -165,7 +178,7 @@ func (n *node) syncLog(write replica.Write) error {
 
 // runPublications encodes this node's blocks, apart from the vote path.
 func (n *node) runPublications(ctx context.Context) error {
-	return consumeQueue(ctx, n.publications, n.replica.PublishBlock)
+	return consumeQueue(ctx, n.publications, func(block *protocol.Block) error { return n.replica.Load().PublishBlock(block) })
 }
 
 // consumeQueue passes each value of queue to handle, until ctx ends or handle fails.
@@ -205,7 +218,7 @@ func (n *node) runCommits(ctx context.Context) error {
 			n.ownProducer.recordCommit(n.member, commit.Diffs)
 			n.submissions.HandleCommit(commit.Diffs)
 			n.submissions.WaitForResolver(ctx)
-			n.replica.CompleteWrite(replica.FinalState)
+			n.replica.Load().CompleteWrite(replica.FinalState)
 			for _, diff := range commit.Diffs {
 				for producer, sizeBytes := range diff.IterateUnpositionedBytes() {
 					n.metrics.unpositionedBytes.WithLabelValues(diff.Configuration.GetMemberName(producer)).Add(float64(sizeBytes))

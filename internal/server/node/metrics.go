@@ -120,8 +120,8 @@ func registerGauges(n *node, factory promauto.Factory) {
 	add("quorum", "Signers that a certificate needs.", func(s *snapshot) float64 { return float64(s.report.Finality.Quorum) })
 	add("equivocators", "Items of evidence against members.", func(s *snapshot) float64 { return float64(len(s.report.Evidence)) })
 	add("clock_offset_seconds", "Median offset of the peers' clocks.", func(s *snapshot) float64 { return float64(s.report.ClockOffsetMs) / 1000 })
-	add("event_queue_length", "Messages that wait for the protocol logic.", func(*snapshot) float64 { return float64(len(n.events)) })
-	add("commit_queue_length", "Checkpoints that wait for the state store.", func(*snapshot) float64 { return float64(n.replica.GetBacklog().CommitCount) })
+	add("event_queue_length", "Messages that wait for the protocol logic.", func(*snapshot) float64 { return float64(len(n.replica.Load().events)) })
+	add("commit_queue_length", "Checkpoints that wait for the state store.", func(*snapshot) float64 { return float64(n.replica.Load().GetBacklog().CommitCount) })
 }
 
 func convertBool(isTrue bool) float64 {

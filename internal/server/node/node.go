@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +10,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -81,20 +79,18 @@ type node struct {
 	snapshots   *snapshot.Service
 	backfill    *backfill.Service
 	archive     *archive.Service
-	replica     *replica.Replica
 	scheduler   *cpuscheduler.Scheduler
 
-	events       chan consensus.Event
 	publications chan *protocol.Block
 	logWrites    [2]chan replica.Write // By store. The replica starts one at a time, as it does commits.
 	commits      chan consensus.Commit
-	localEvents  localQueue
 	requests     requestQueues
 	readErrors   chan error
 	epochChanges chan struct{}
 	inspections  chan func() // Functions that read the core, on its goroutine.
 
 	syncError      atomic.Pointer[durablefile.DeviceError] // The first failed fsync.
+	replica        atomic.Pointer[replicaRun]
 	status         atomic.Pointer[statusSnapshot]
 	apiHandler     atomic.Pointer[api.Handler]
 	tentativeChain atomic.Pointer[[]*ledger.Diff]
@@ -109,11 +105,11 @@ type node struct {
 func runUntilRestart(ctx context.Context, config Config, network *protocol.Network, nodeClock *clock.Clock) (err error) {
 	n := &node{
 		Config: config, network: network, clock: nodeClock, registry: prometheus.NewRegistry(), scheduler: cpuscheduler.New(runtime.GOMAXPROCS(0)),
-		events: make(chan consensus.Event, eventQueueLength), publications: make(chan *protocol.Block, publicationQueueLength),
-		logWrites: [...]chan replica.Write{replica.BlockLog: make(chan replica.Write, 1), replica.VoteLog: make(chan replica.Write, 1)},
-		commits:   make(chan consensus.Commit, 1), requests: newRequestQueues(),
+		publications: make(chan *protocol.Block, publicationQueueLength),
+		logWrites:    [...]chan replica.Write{replica.BlockLog: make(chan replica.Write, 1), replica.VoteLog: make(chan replica.Write, 1)},
+		commits:      make(chan consensus.Commit, 1), requests: newRequestQueues(),
 		readErrors: make(chan error, 1), epochChanges: make(chan struct{}, 1),
-		localEvents: localQueue{isReady: make(chan struct{}, 1)}, inspections: make(chan func()),
+		inspections: make(chan func()),
 	}
 	n.fileSystem = backup.NewFileSystem(durablefile.NewDeviceErrorFS(config.Hooks.getFileSystem(), n.reportSyncError))
 	ctx, releaseContext := n.newDrainingContext(ctx)
@@ -122,7 +118,7 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 	n.done = groupContext.Done()
 	n.monitor = console.NewMonitor(n.network, n.readGraph)
 	defer func() { err = n.closeComponents(err) }()
-	runners, err := n.openComponents()
+	runners, err := n.openComponents(groupContext)
 	if err != nil {
 		return err
 	}
@@ -137,7 +133,7 @@ func runUntilRestart(ctx context.Context, config Config, network *protocol.Netwo
 }
 
 // openComponents opens every component, and returns the functions that run them.
-func (n *node) openComponents() ([]func(context.Context) error, error) {
+func (n *node) openComponents(ctx context.Context) ([]func(context.Context) error, error) {
 	stored, err := n.openStorage()
 	if err != nil {
 		return nil, err
@@ -148,7 +144,6 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 	}
 	n.signerTracker = n.newSignerTracker()
 	n.metrics = newMetrics(n)
-	consensusSigner := n.Keys.newConsensusSigner()
 	n.openArchive()
 	if err := n.confirmArchiveBeforePruning(); err != nil {
 		return nil, err
@@ -157,10 +152,10 @@ func (n *node) openComponents() ([]func(context.Context) error, error) {
 		return nil, err
 	}
 	n.connectArchive(n.transport, n.sendEnvelope)
-	if err := n.openSnapshots(consensusSigner); err != nil {
+	if err := n.openSnapshots(n.Keys.newConsensusSigner()); err != nil {
 		return nil, err
 	}
-	if err := n.openReplica(consensusSigner, stored); err != nil {
+	if err := n.openReplica(ctx, stored, nil); err != nil {
 		return nil, err
 	}
 	serveAPI, err := n.openAPI(stored.IsVoteLogIntact && stored.Head.Height == 0)
@@ -227,12 +222,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	if !votes.IsIntact {
 		n.Logger.Warn("the vote log is missing or corrupt: as a signer, this node recovers from its peers before it votes", "corruption", votes.Corruption)
 	}
-	head := n.state.GetHead()
-	stored = consensus.StoredState{Head: head.Summary, Certificate: head.Certificate, VoteLog: votes.Records, IsVoteLogIntact: votes.IsIntact}
-	for _, transition := range n.state.GetTransitions() {
-		stored.EpochEnds = append(stored.EpochEnds, transition.Certificate)
-	}
-	return stored, nil
+	return n.describeStoredState(votes), nil
 }
 
 func (n *node) newTransportConfig() transport.Config {
@@ -242,29 +232,6 @@ func (n *node) newTransportConfig() transport.Config {
 		OptionalMessageTypes: optionalMessageTypes, IsReplacedKey: n.isReplacedKey, HandleHandoff: n.handleReplacedNodeFrame,
 		Dial: n.Hooks.Dial, WrapListener: n.Hooks.WrapListener, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,
 	}
-}
-
-func (n *node) openReplica(consensusSigner protocol.Signer, stored consensus.StoredState) (err error) {
-	config := consensus.Config{
-		Network: n.network, Self: n.self, Signer: consensusSigner, Peers: n.transport, Blocks: n.blocks, State: n.state,
-		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, GetClockOffset: n.clock.GetSignerOffset, VoteDissemination: n.VoteDissemination,
-		IsClockCorroborated: n.clock.IsCorroborated,
-	}
-	rand.Read(config.Nonce[:])
-	var sampleSecret [16]byte
-	rand.Read(sampleSecret[:])
-	n.replica, err = replica.New(replica.Config{
-		Core: config, Driver: driver{n}, Hooks: replica.Hooks{WrapMachine: n.Hooks.WrapMachine, WrapSend: n.Hooks.WrapSend},
-		SampleSecret: sampleSecret, RunReconstruction: n.runReconstruction, Registerer: n.registry, Logger: n.Logger,
-	}, stored)
-	if errors.Is(err, consensus.ErrMissingFinalBlock) {
-		return fmt.Errorf("%w in %s: %w", statestore.ErrCorrupt, n.getPath(blocksDirectoryName), err)
-	} else if err != nil {
-		return err
-	}
-	n.tentativeChain.Store(new([]*ledger.Diff))
-	n.publishStatus(time.Now())
-	return nil
 }
 
 // openAPI also opens the outbox. isInitialized is that of outboxservice.Config.

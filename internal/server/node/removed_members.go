@@ -17,7 +17,7 @@ func (n *node) handleRemovedMemberFrame(from protocol.MemberIndex, messageType p
 		return n.handleHandoffFrame(from, payload)
 	}
 	if !catchup.IsRequest(messageType) {
-		driver{n}.CountDrop("removed_member")
+		n.countDrop("removed_member")
 		return nil
 	}
 	return n.handleFrame(from, messageType, payload)

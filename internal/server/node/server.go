@@ -64,10 +64,10 @@ func (n *node) runServer(ctx context.Context, requests <-chan peerRequest) error
 			return nil
 		case request := <-requests:
 			if !n.isPermitted(request) {
-				driver{n}.CountDrop("removed_member")
+				n.countDrop("removed_member")
 				continue
 			}
-			server.Conditions = n.replica.GetServingConditions()
+			server.Conditions = n.replica.Load().GetServingConditions()
 			refusedCount := server.RefusedCount
 			responses, err := n.buildResponses(server, request)
 			if err != nil {

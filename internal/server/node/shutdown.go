@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
-	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/clock"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -16,7 +15,7 @@ import (
 // isRestartRequest reports whether err only asks the node to open its components again.
 func isRestartRequest(err error) bool {
 	_, isDiskError := errors.AsType[diskError](err)
-	requests := []error{snapshot.ErrRestart, clock.ErrStep, errRoleChange, replica.ErrRoleGained, errMigrationDue, statestore.ErrNeedsReopen}
+	requests := []error{snapshot.ErrRestart, clock.ErrStep, errRoleChange, errMigrationDue, statestore.ErrNeedsReopen}
 	return !isDiskError && slices.ContainsFunc(requests, func(request error) bool { return errors.Is(err, request) })
 }
 

@@ -37,7 +37,7 @@ func (s *statusSnapshot) getAge(now time.Time) time.Duration {
 }
 
 func (n *node) publishStatus(now time.Time) {
-	status := n.replica.Consensus.GetStatus(n.clock.GetTime())
+	status := n.replica.Load().Consensus.GetStatus(n.clock.GetTime())
 	snapshot, previous := &statusSnapshot{takenAt: now, takenAtUnixMs: now.UnixMilli(), epoch: n.network.GetCurrentEpoch()}, n.status.Load()
 	if previous != nil && previous.epoch == snapshot.epoch {
 		snapshot.membershipProblems = previous.membershipProblems

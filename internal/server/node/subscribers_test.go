@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,8 +138,16 @@ func TestSubscriberKeepsItsMemosAcrossARestartAndALostDisk(t *testing.T) {
 func TestSubscriberThatGainsARoleVotesOnlyForWholeBlocks(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	c := startCluster(t, nil)
-	stopLoad := c.startMemoLoad(c.nodes[1], 2)
+	var startCount atomic.Int32
+	c := startCluster(t, func(member protocol.MemberIndex, config *Config) {
+		if member == testPlainMember {
+			config.Hooks.WrapListener = func(listener net.Listener) net.Listener {
+				startCount.Add(1)
+				return listener
+			}
+		}
+	})
+	stopLoad, earlierStartCount := c.startMemoLoad(c.nodes[1], 2), startCount.Load()
 	earlier := c.payWithMemo(1, 2)
 	change := &governance.Change{Roles: []governance.Roles{{Member: "member-000"}, {Member: "member-004", IsProducer: true, IsSigner: true}}}
 	for member := range protocol.MemberIndex(4) {
@@ -152,6 +162,7 @@ func TestSubscriberThatGainsARoleVotesOnlyForWholeBlocks(t *testing.T) {
 	c.nodes[3].stopNode() // The quorum needs the new signer.
 	credit := c.payWithMemo(1, 0)
 	c.requireMemo(c.nodes[0], credit, credit.Memo)
+	require.Equal(t, earlierStartCount, startCount.Load(), "the new role interrupted the node's API")
 
 	// Only the holders of epoch 0 have its memos, and the first of them has become a subscriber.
 	stopLoad()

@@ -226,6 +226,6 @@ func (n *node) handleTokenFrame(from protocol.MemberIndex, messageType protocol.
 	case isPeer:
 		return n.tokens.ImportRestrictions(payload)
 	}
-	driver{n}.CountDrop("foreign_tokens")
+	n.countDrop("foreign_tokens")
 	return nil
 }

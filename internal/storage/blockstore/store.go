@@ -200,6 +200,17 @@ func (s *Store) Release(blocks []*protocol.Block) {
 	}
 }
 
+// ReleaseAll drops every flushed block from memory. A later AddBlock then replaces a filtered block.
+func (s *Store) ReleaseAll() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, cached := range s.blocks {
+		if cached.isIndexed {
+			s.dropBlock(cached)
+		}
+	}
+}
+
 func (s *Store) trimCache() {
 	const maxCachedCount = 16_384 // Also ages out blocks that are never merged.
 	for ; len(s.cacheOrder) > 0; s.cacheOrder = s.cacheOrder[1:] {

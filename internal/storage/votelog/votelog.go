@@ -72,9 +72,21 @@ func openExisting(fs vfs.FS, directory string, watermark *Watermark) (*Log, Cont
 	if err != nil {
 		return nil, Contents{}, err
 	}
-	var contents Contents
-	var last recordlog.Location
+	contents, last, err := scanContents(log, directory)
 	precedesWatermark := false
+	if err == nil && contents.IsIntact && watermark != nil {
+		// An earlier release may have started this log after a rollback of the release. Its locations then start again.
+		if err = watermark.checkLogEnd(last); err != nil && !hasOriginFile(fs, directory) {
+			precedesWatermark, err = true, nil
+		}
+	}
+	if err != nil {
+		return nil, Contents{}, errors.Join(err, log.Close())
+	}
+	return &Log{fs: fs, directory: directory, log: log, watermark: watermark, precedesWatermark: precedesWatermark}, contents, nil
+}
+
+func scanContents(log *recordlog.Log, directory string) (contents Contents, last recordlog.Location, err error) {
 	err = log.Scan(recordlog.Location{}, func(location recordlog.Location, payload []byte) error {
 		last = location
 		reader := codec.NewReader(payload)
@@ -89,16 +101,13 @@ func openExisting(fs vfs.FS, directory string, watermark *Watermark) (*Log, Cont
 		}
 		return nil
 	})
-	if err == nil && contents.IsIntact && watermark != nil {
-		// An earlier release may have started this log after a rollback of the release. Its locations then start again.
-		if err = watermark.checkLogEnd(last); err != nil && !hasOriginFile(fs, directory) {
-			precedesWatermark, err = true, nil
-		}
-	}
-	if err != nil {
-		return nil, Contents{}, errors.Join(err, log.Close())
-	}
-	return &Log{fs: fs, directory: directory, log: log, watermark: watermark, precedesWatermark: precedesWatermark}, contents, nil
+	return contents, last, err
+}
+
+// ReadContents returns what the log holds after a Sync.
+func (l *Log) ReadContents() (Contents, error) {
+	contents, _, err := scanContents(l.log, l.directory)
+	return contents, err
 }
 
 // Write appends records, or replaces the log's contents with them. They are durable after Sync.
