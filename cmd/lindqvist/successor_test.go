@@ -43,6 +43,9 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	m, successorManual := readManual(t, "governance.md"), readSuccessorManual(t)
+	keygenBlock := m.findBlock("keygen --member") // A pacs.008 names its agents by clearing ID.
+	delete(m.hasRun, keygenBlock)
+	m.hasRun[strings.Replace(keygenBlock, `"$MEMBER"`, `"$MEMBER" --clearing-id "$MEMBER"`, 1)] = true
 	old, spareAddress := newOperators(t, m)
 	foundLedger(t, old, func(file io.Writer) error {
 		_, err := io.WriteString(file, "member,account,currency,balance\nmember-000,usd,USD,100\nmember-001,usd,USD,0\nmember-002,usd,USD,0\nmember-003,usd,USD,0\n")
