@@ -71,3 +71,18 @@ Both runs had seven signers, on one machine that was overloaded by other work.
   count as voting yet. In the second, that signer voted again 7 s before the proposal, and the activation took 2.7 s. A recovery can wait 15 s for a view change, which
   is the likely cause; the first run's logs were not kept. The schedule is unchanged.
   Both runs that reached version 4 had violations, while that version's rules and their checks were still changing. The scenario [passed later](version-4-test-review.md).
+
+### A fast upgrade with one node down
+
+A run was reported to refuse 2,200 to 4,200 transfers, and its logs were not kept. We suspected that an upgraded signer takes its vote log for a copy, waits for the missing node, and so stalls finality. That was wrong: no node logged a copy or a stall.
+These runs have 7 signers and 500 transfers/s on three shared cores. One signer is down for 23 s, and each other node for 1 s. The last four have two more nodes without a role.
+
+| One node stops every | Program | Unreachable | `syncing` | Refused at other nodes |
+|---|---|---|---|---|
+| 2.9 s | 0.3.0, upgraded | 1,796 | 434 | 0 |
+| 1.2 s | 0.3.0, upgraded | 1,507; 1,499 | 1,118; 1,152 | 0 |
+| 1.2 s | 0.3.0, only restarted | 1,514 | 1,180 | 0 |
+| 1.2 s | This release on version 4, only restarted | 1,483 | 1,025 | 0 |
+
+So the upgrade adds nothing. The load driver sends each transfer once, also to a node that is down. A restarted node must see a new checkpoint before it answers, which took 0.5 to 1.7 s, and up to 3.5 s when the next signer had already stopped.
+The manual's step 4 avoids the latter, and a member avoids both with a secondary node. We changed nothing.
