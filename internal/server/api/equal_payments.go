@@ -61,7 +61,7 @@ func (b *transferBuilder) checkTransfer(operation *protocol.Operation, options c
 		b.check = b.service.newDuplicateCheck()
 	}
 	payment, err := b.check.CheckTransfer(operation, options)
-	return payment, convertCheckError(err)
+	return payment, b.service.convertCheckError(err)
 }
 
 // appendEqualPayment appends the payment because of which transfer, which has index in its request, would be refused.
@@ -90,7 +90,7 @@ func (s *submissionService) checkReturn(operation *protocol.Operation, allowsEqu
 			"if this is a new return, allow equal payments", payment.Operation.ID, s.formatMoney(payment.Operation.Amount, operation.Currency),
 			s.Network.GetSlotTime(payment.Slot).Format(time.RFC3339))
 	}
-	return s.refuseUnlessRepeat(operation, convertCheckError(err))
+	return s.refuseUnlessRepeat(operation, s.convertCheckError(err))
 }
 
 // refuseUnlessRepeat returns refusal, unless the ID of operation is known. The outbox then responds with its state or a conflict.
@@ -103,8 +103,10 @@ func (s *submissionService) refuseUnlessRepeat(operation *protocol.Operation, re
 	return refusal
 }
 
-func convertCheckError(err error) error {
-	if errors.Is(err, duplicatecheck.ErrUnavailable) {
+func (s *queryService) convertCheckError(err error) error {
+	if errors.Is(err, duplicatecheck.ErrHistoryGap) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v%s", err, s.describeStalledBackfill())
+	} else if errors.Is(err, duplicatecheck.ErrUnavailable) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	} else if errors.Is(err, duplicatecheck.ErrEqualsPredecessorTransfer) {
 		return newEqualPaymentProblem("%v", err)
@@ -135,7 +137,7 @@ func (s *queryService) sumReturns(transfer *protocol.Operation, position uint64)
 		return records.GetReturnedAmount(transfer.Creditor, position), nil
 	}
 	total, err := s.newDuplicateCheck().SumReturns(transfer.Creditor, position)
-	return total, convertCheckError(err)
+	return total, s.convertCheckError(err)
 }
 
 // addEvictedTotal gives the proof of basis what a client needs to sign a return whose earlier total the ledger has evicted.
@@ -146,7 +148,7 @@ func (s *submissionService) addEvictedTotal(proof *client.OriginalProof, basis l
 		proof.CheckedSlot = uint64(head.Checkpoint.Slot)
 		proof.ReturnedMinorUnits, err = s.newDuplicateCheck().SumReturns(s.Self, original.Position)
 	}
-	return convertCheckError(err)
+	return s.convertCheckError(err)
 }
 
 func (s *submissionService) newEqualPaymentsRoute() route {

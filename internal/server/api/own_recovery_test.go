@@ -56,5 +56,8 @@ func TestStalledBackfillIsNamedInTheStatusAndInRefusals(t *testing.T) {
 	status, body := postMessage(debtor, "", message)
 	require.Equal(t, http.StatusServiceUnavailable, status, body)
 	require.Contains(t, body, "the backfill is stalled")
+	row := newFileRow("january")
+	_, err := debtor.Client.FindEqualPayments(t.Context(), []client.TransferRequest{row})
+	require.Regexp(t, "equal payment.*the backfill is stalled", err)
 	require.Contains(t, string(sendRequest(debtor, "GET", "/v1/status", "").body), `"missing_member_entries":1,"is_backfill_stalled":true`)
 }

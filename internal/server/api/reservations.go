@@ -121,7 +121,8 @@ func (s *queryService) openOriginalMemo(linked *protocol.Operation) (text string
 	transfer, err := s.Store.ReadOwnEntry(link.Position)
 	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {
 		problem := newRefusal(http.StatusGone, client.CodeHistoryPruned, "the memo of %s %s is in transfer %s at position %d, which this node has not recovered yet; "+
-			"repeat the request when history.member_gaps in its status is empty, or use a token without the scope read_memos", linked.Kind, linked.ID, link.ID, link.Position)
+			"repeat the request when history.member_gaps in its status is empty, or use a token without the scope read_memos%s",
+			linked.Kind, linked.ID, link.ID, link.Position, s.describeStalledBackfill())
 		problem.AvailableFrom = s.describePruned(pruned).AvailableFrom
 		return "", false, problem
 	} else if errors.Is(err, statestore.ErrOutOfRange) {

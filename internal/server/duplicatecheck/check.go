@@ -18,7 +18,8 @@ var ErrUnavailable = errors.New("this node cannot tell whether an equal payment 
 
 var (
 	errNeedsVersion4 = fmt.Errorf("%w until the members activate protocol version 4; before that, state an id, UETR or RtrId", ErrUnavailable)
-	errHistoryGap    = fmt.Errorf("%w while it lacks a part of its member's history; repeat the request when history.member_gaps in its status is empty", ErrUnavailable)
+	// ErrHistoryGap lasts until the backfill has closed every gap.
+	ErrHistoryGap = fmt.Errorf("%w while it lacks a part of its member's history; repeat the request when history.member_gaps in its status is empty", ErrUnavailable)
 )
 
 // Payment is an earlier payment that is final, or reserved and undecided.

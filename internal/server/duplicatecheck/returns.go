@@ -44,7 +44,7 @@ func (c *Check) SumReturns(creditor protocol.MemberIndex, position uint64) (uint
 	if c.head.Records.HasReturnedAmount(creditor, position) {
 		return c.head.Records.GetReturnedAmount(creditor, position), nil
 	} else if c.hasGapAfter(position) {
-		return 0, errHistoryGap
+		return 0, ErrHistoryGap
 	}
 	return c.sumHeldReturns(position)
 }
@@ -78,7 +78,7 @@ func (c *Check) findEqualReturn(operation *protocol.Operation, position uint64, 
 	}
 	heldTotal, err := c.sumHeldReturns(position)
 	if err == nil && heldTotal < total {
-		err = errHistoryGap
+		err = ErrHistoryGap
 	}
 	return nil, err
 }

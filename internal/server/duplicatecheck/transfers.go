@@ -99,7 +99,7 @@ func (c *Check) loadMemoKeys() (err error) {
 
 func (c *Check) findEqualPayment(transfer *protocol.Operation, q *query) (*Payment, error) {
 	if len(c.gaps) > 0 {
-		return nil, errHistoryGap
+		return nil, ErrHistoryGap
 	}
 	if payment, isCached := c.paymentsByQuery[*q]; isCached || c.memoKeysErr != nil {
 		return payment, c.memoKeysErr
@@ -228,7 +228,7 @@ func (c *Check) followRetries(entry ledger.Entry) (*Payment, error) {
 		if err != nil {
 			return nil, err
 		} else if resolution.Missing != nil {
-			return nil, errHistoryGap
+			return nil, ErrHistoryGap
 		}
 		entry = resolution.Entry
 	}

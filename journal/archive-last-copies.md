@@ -1,0 +1,68 @@
+# No deletion or removal without a current copy
+
+**Status:** In force.
+
+[An earlier test](archive-handover.md) left two known ways to lose history, and one wrong answer. All three had a caveat instead of a rule.
+
+## A full disk
+
+With under 1 GiB free, a node deleted on a stored confirmation of any age, because it prunes before it connects: its other components would fill the space that the reserve has freed.
+
+| Option | Result |
+|---|---|
+| Drop the exception only | The node copies what it prunes, fills the reserve, and cannot start. |
+| Start the node's transport early | Not built. Its handler needs consensus and the outbox, which write, and peers would count a node that ignores them as live for as long as it prunes. |
+| A transport for one poll, closed before the pruning | Chosen. It handles only the archive's messages, and also responds, since the keepers' disks may be full too. To the peers it is a restart. |
+
+The poll asks all peers at once. A dead peer costs 10 s, or 20 s if nothing is confirmed. The file `archive/confirmed` had no other use, and is gone.
+
+Writing the test for absent keepers showed a second problem: the copies of a failed attempt would use up the reserve, so that the next start, with the keepers back, could not even open its stores.
+Pruning at the start now stops before a copy that would need the reserve.
+
+The price is that a node which was down while the members changed gets no confirmation, and needs a larger disk. So does a keeper: no retention period frees its share.
+
+`TestShorterRetentionRecoversANodeWithAFullDisk` had been narrowed to a signer that was on `"share"` from the start. It again starts with the default setting and covers a node without a role, as in release 0.3.0,
+and now also a start without keepers. That node is a secondary: a plain member that keeps no part of the first segment needs nine nodes.
+
+## A change of the committee
+
+At finality, a quorum of the signers has each memo on disk, and none of them prunes it unconfirmed. We first suspected the pruning, but the holes were elsewhere:
+
+- The advice was to keep a former holder running until the status showed no unconfirmed entry. The status omitted the last 20 to 40 minutes, so it showed none at once.
+- Keepers learned the former holders by watching the change. One that restarted, as every new signer does, had to wait for its first poll: up to 5 minutes with 400 members.
+- The removal guard counted 20 minutes, whether or not the keepers had fetched anything.
+- Nothing kept the members from removing all keepers of an old segment at once. The new keepers could then not reach them. With 400 members, the removal of 100 and a Byzantine third,
+  one segment in a million would lose every honest keeper, and a year has 100,000 (calculated).
+
+The rule is now that **a node's copy is needed until keepers that stay have it**. A *handover* starts when a node loses its last role, and follows from the stored epochs alone. Keepers fetch the entries before it first, from the holders
+of each entry's epoch, without waiting for a poll or a parent. The former holder reports its unconfirmed entries at once. A removal is refused while a range is at no more than a third of its remaining keepers,
+if it takes two thirds of that range's signers, or a member that holds the range while too few of those signers do.
+
+| Rejected | Reason |
+|---|---|
+| Finality waits for the keepers | It would close the window, but 7 of 20 keepers, who need be no signers, could then stop the ledger. Delaying only the change does not help: its last block is again only at the former signers. |
+| A former holder ignores SIGTERM until then | A stopped node loses nothing. Only erasing its disk does, which no program prevents. |
+| Refusing a removal if it takes two thirds of all claimed copies | A Byzantine third claims everything. |
+| Trusting the claim of the member to be removed | It could claim history that release 0.3.0 has pruned, and no flag overrides the guard. It must now serve a random entry. |
+| Polling all peers at once after a change | It only shortens the report, and costs each node 13 MB after a year (calculated). |
+
+So one assumption remains: of an entry's two parties and the honest signers of its epoch, one keeps its disk until an honest keeper has fetched the entry. Faulty keepers alone can end a handover for one segment in 1,100,
+but the honest ones fetch at the same time, and a removal still waits for 20 minutes. If an epoch's entries are really lost, a third of its signers can only be suspended.
+
+Nine real nodes on `"share"` with a merge depth of 20 s changed the whole committee under load. The former holders erased their disks as soon as their status showed no entry in handover.
+That took RESULTS. Each party then had every memo, a wiped party recovered, and its export passed the audit.
+Most of that time is the poll. It was not measured with 400 nodes.
+
+## `available_from`
+
+A 410 named the state store's base, whatever the request. A client that continued there skipped what the node could serve: 1,545 entries in the run that showed it. Three kinds of request had that fault.
+
+| Request | It now names |
+|---|---|
+| Ledger page | The first later entry that the node obtains. It tries up to eight starts of claimed ranges, since a claim can be false, and then the next confirmed and the next local one. Before its first poll it cannot tell, and responds with 503. |
+| Another member's events | The next range that the node kept from before a snapshot |
+| Own entry in a gap | The end of that gap |
+
+## History that every node of release 0.3.0 had pruned
+
+WIPED
