@@ -41,6 +41,8 @@ type IDResolution struct {
 	// FirstKnownPosition and FirstKnownSlot end the history that may hide a later entry. They are zero if there is none.
 	FirstKnownPosition uint64
 	FirstKnownSlot     protocol.Slot
+	// IsMissingBeforeVersion4 reports that a part of that history precedes protocol version 4, which first enforced the time of an ID.
+	IsMissingBeforeVersion4 bool
 	// HasUnknownOutcome is set if the node has given up on an attempt whose lifetime lies in that history.
 	HasUnknownOutcome bool
 }

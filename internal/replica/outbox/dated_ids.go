@@ -11,6 +11,9 @@ import (
 // isDatedAfterGap reports whether execution would have refused the ID of entries throughout the history that the node lacks.
 // See journal/dated-ids.md.
 func (c *idClassifier) isDatedAfterGap(entries *idEntries) bool {
+	if entries.IsMissingBeforeVersion4 && (!c.config.TrustsDatedIDs || entries.Key.Member != c.config.Self) {
+		return false
+	}
 	return c.final.Configuration.IsVersion4() && entries.FirstKnownPosition > 0 && ledger.IsDatedAhead(entries.Key.ID, c.getMinIDTimeMs(entries)-1)
 }
 
@@ -28,17 +31,22 @@ func (c *idClassifier) checkForeignID(operation *protocol.Operation, entries *id
 		return nil
 	case isDated && !c.final.Configuration.IsVersion4():
 		return fmt.Errorf("%w: this node lacks the member's older IDs, and relies on an ID's time only from protocol version 4 on", ErrUndetermined)
+	case entries.IsMissingBeforeVersion4:
+		return &UnverifiableIDError{Missing: entries.Missing}
 	}
 	return &UnverifiableIDError{MinTime: time.UnixMilli(c.getMinIDTimeMs(entries)).UTC(), Missing: entries.Missing}
 }
 
 // UnverifiableIDError refuses an ID that may have been used in history which the node lacks.
 type UnverifiableIDError struct {
-	MinTime time.Time // Of a dated ID that the node admits.
+	MinTime time.Time // Of a dated ID that the node admits. It is zero if the node admits none.
 	Missing error     // It wraps ledger.ErrPruned.
 }
 
 func (e *UnverifiableIDError) Error() string {
+	if e.MinTime.IsZero() {
+		return "this node lacks the member's IDs from before protocol version 4, whose times prove nothing; send this ID to a node that keeps all history"
+	}
 	return fmt.Sprintf("this node lacks the member's older IDs, so it admits only a UUID of version 7 with a time from %s on; "+
 		"send this ID to a node that keeps all history", e.MinTime.Format(time.RFC3339Nano))
 }

@@ -74,6 +74,34 @@ func TestNodeWithoutOldHistoryPaysOnlyIDsDatedAfterIt(t *testing.T) {
 	s.finalizeUntilLookup("200 final", relayed, s.creditor)
 }
 
+func TestIDThatVersion3PaidAheadOfItsTimeIsNotPaidAgain(t *testing.T) {
+	s := newVersion3Scenario(t)
+	paid := newScenarioTransfer(1, 500)
+	timing := protocol.GetDefaultTiming()
+	paid.ID, paid.Creditor = protocol.SetIDTime(paid.ID, s.GetTime().UnixMilli()+timing.DuplicateWindowMs), archiveMember
+	s.StopNode(s.debtor)
+	s.StopNode(s.creditor)
+	require.Len(t, s.CommitOperations(paid), 1)
+	s.activateVersion4()
+	s.PassDuplicateWindow()
+	s.StartFromSnapshot(s.debtor)
+	s.creditor.TrustsDatedIDs = true // It concerns only the node's own member.
+	s.StartFromSnapshot(s.creditor)
+	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
+	refusal := s.submitBatch(s.creditor, paid).Error
+	require.NotNil(t, refusal)
+	require.Contains(t, refusal.Detail, "from before protocol version 4")
+
+	unpaid := newScenarioTransfer(2, 500)
+	unpaid.ID = protocol.SetIDTime(unpaid.ID, s.GetTime().UnixMilli())
+	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(unpaid))
+	s.StopNode(s.debtor)
+	s.debtor.TrustsDatedIDs = true
+	s.DeleteState(s.debtor)
+	s.StartFromSnapshot(s.debtor)
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(unpaid))
+}
+
 func TestLinkedOperationsAreListedAsExpiredAndPending(t *testing.T) {
 	t.Run("version 3", func(t *testing.T) { checkLinkedListings(t, newVersion3Scenario(t)) })
 	t.Run("version 4", func(t *testing.T) { checkLinkedListings(t, newIDScenario(t)) })

@@ -35,7 +35,7 @@ func (s *queryService) describeStalledBackfill() string {
 		return ""
 	}
 	return "; the backfill is stalled, because no reachable node supplies the missing entries, so waiting may not help: " +
-		"the operator must bring such a node online, or run lindqvist restore --fill-gaps"
+		"the operator must bring such a node online, or run lindqvist restore --fill-gaps; see the runbook if neither exists"
 }
 
 // describeHistory returns the ranges of the ledger that the node serves.

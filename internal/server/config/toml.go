@@ -68,7 +68,7 @@ type File struct {
 		Retention              string `toml:"retention"`
 		Archive                string `toml:"archive"`
 		MaxReplayEntries       uint64 `toml:"max_replay_entries"`
-		AcceptsUnverifiableIDs bool   `toml:"accept_unverifiable_ids"` // Ignored. The files of releases 0.2.0 and 0.3.0 can have it.
+		AcceptsUnverifiableIDs bool   `toml:"accept_unverifiable_ids"`
 		MaxIDFilterMiB         int    `toml:"max_id_filter_mib"`
 	} `toml:"history"`
 	Log struct {

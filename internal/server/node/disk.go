@@ -43,7 +43,7 @@ func (n *node) listStorageWarnings() (warnings []string) {
 		warning := fmt.Sprintf("this member's history has a gap of %d ledger entries that a snapshot skipped or a backup cannot prove: "+
 			"until the node has fetched them from another member, its statements and events are incomplete", count)
 		if n.state.CheckIDCoverage(n.member) != nil {
-			warning += ", and it cannot tell whether an ID was paid, so it refuses files, and payments other than those with a new UUID of version 7 on protocol version 4"
+			warning += ", and it cannot tell whether an ID was paid, so it refuses files and undated IDs, and by default all IDs if the gap precedes protocol version 4"
 		}
 		if n.backfill.GetStatus().IsStalled {
 			warning += "; the backfill is stalled, because no reachable node supplies the missing entries: bring such a node online, or run lindqvist restore --fill-gaps"

@@ -247,7 +247,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			Network: n.network, Self: n.member, IsSecondary: n.isSecondary(), PaymentSigner: paymentSigner, Keyring: keyring, Peers: n.transport, Registerer: n.registry,
 			IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, GetTime: n.clock.GetTime,
 			IdentitySigner: protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
-			IgnoresStalls:  n.IgnoresStalls,
+			IgnoresStalls:  n.IgnoresStalls, TrustsDatedIDs: n.TrustsDatedIDs,
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendOutboxEnvelope, ListOtherNodes: n.listTokenPeers, Logger: n.Logger,
 		BeforeWrite: func() { n.apiHandler.Load().SyncLog() }, ExternalSigners: n.Keys.ExternalPayment,

@@ -52,6 +52,11 @@ func (s *idResolver) ResolveID(key protocol.OperationKey) (ledger.IDResolution, 
 	last := max(lastHeld, lastMarker, resolution.MissingEntry)
 	if uncovered != nil && last < protocol.NewPredecessor(uncovered.FirstPosition) {
 		resolution.Missing, resolution.FirstKnownPosition, resolution.FirstKnownSlot = uncovered, uncovered.FirstPosition, uncovered.FirstSlot
+		var firstMissingPosition uint64
+		if isOwnMember && len(coverage.Gaps) > 0 {
+			firstMissingPosition = coverage.Gaps[0].FirstPosition
+		}
+		resolution.IsMissingBeforeVersion4 = !s.IsVersion4Entry(firstMissingPosition)
 		resolution.HasUnknownOutcome = missingEntry != nil && missingEntry.EntryPosition == nil
 		if resolution.Entry.Operation != nil { // FindEntry has not checked that.
 			if resolution.HasUnknownOutcome, err = s.archive.hasUnknownOutcome(key); err != nil {

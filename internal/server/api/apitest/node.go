@@ -39,6 +39,9 @@ const outboxDirectory = "outbox"
 
 // Node is one member's API on a loopback port.
 type Node struct {
+	// TrustsDatedIDs is that of outbox.Settings, from the next start on.
+	TrustsDatedIDs bool
+
 	client.Endpoint
 	Member  string
 	Handler *api.Handler
@@ -109,7 +112,7 @@ func (l *Ledger) runNode(node *Node) {
 	node.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
 			Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring, Peers: l, Registerer: registry,
-			GetTime: time.Now, IsReady: func() bool { return node.GetStatus().State == client.NodeReady },
+			GetTime: time.Now, IsReady: func() bool { return node.GetStatus().State == client.NodeReady }, TrustsDatedIDs: node.TrustsDatedIDs,
 		},
 		Directory: outboxDirectory, FS: node.outboxFS, IsInitialized: true, Store: node.store, Send: l.receiveBatches, Logger: logger,
 	})
