@@ -140,6 +140,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Recovering the member's history after a snapshot](backfill.md): a node downloads all entries of a gap, and keeps its own. **Partly replaced by the recovery of own entries.**
 - [Recovering only the member's own entries](own-history-recovery.md): ten times the history costs 1.06 times the recovery. **In force.**
 - [The archive](archive.md): 20 keepers per segment, and deletion only after their confirmation. **In force.**
+- [No deletion or removal without a current copy](archive-last-copies.md): a full disk polls first, a handover follows from the epochs, and dated IDs do not vouch for version 3. **In force.**
 - [Backing up a running node](backup.md): a copy-on-write image of a running node. **In force.**
 - [Authenticating backups](backup-authentication.md): backups are signed, and an unsigned outbox is set aside. **In force.**
 - [Verifying a backup that has no signature](backup-verification.md): a restore executes an unsigned backup again. **In force.**

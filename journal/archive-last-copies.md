@@ -50,7 +50,7 @@ So one assumption remains: of an entry's two parties and the honest signers of i
 but the honest ones fetch at the same time, and a removal still waits for 20 minutes. If an epoch's entries are really lost, a third of its signers can only be suspended.
 
 Nine real nodes on `"share"` with a merge depth of 20 s changed the whole committee under load. The former holders erased their disks as soon as their status showed no entry in handover.
-That took RESULTS. Each party then had every memo, a wiped party recovered, and its export passed the audit.
+That took 7.6 s, and 7.4 s from the restart when all nodes were killed right after the change (one run each). Each of the five other members then had all its memos, a wiped party recovered, and its export passed the audit.
 Most of that time is the poll. It was not measured with 400 nodes.
 
 ## `available_from`
@@ -65,4 +65,18 @@ A 410 named the state store's base, whatever the request. A client that continue
 
 ## History that every node of release 0.3.0 had pruned
 
-WIPED
+Five real nodes paid and pruned on release 0.3.0, upgraded, and activated version 4. One then lost its disk, after a duplicate window of 40 s. The first two runs proved little: the snapshot still had the old IDs,
+because it drops them in chunks of 65,536, and the window pauses while the ledger is idle. In the third, look-ups, statements, events and pages got 410 with the right position, and a file and two old IDs were refused.
+**A third ID paid again.** It was a UUID of version 7 that version 3 had paid 190 s before its stated time. [Dated IDs](dated-ids.md) had listed that case as outside their argument. A client that takes its local time for UTC makes such IDs.
+
+| Option | Result |
+|---|---|
+| A margin after the gap | It covers only that much error, and refuses new IDs for as long. |
+| Only IDs dated near the present | It narrows the case, and refuses the repeats that follow a lost disk. |
+| The latest time of any old ID, in the state | Exact, but nobody can compute it for history that is lost. |
+| No trust in an ID's time while the missing history precedes version 4 | Chosen. It is the rule of version 3. |
+
+That has two costs, both only on an upgraded ledger. A wiped node without a backup pays only after it has backfilled the entries from before the activation. A node that has pruned those IDs refuses other members' client-signed batches.
+
+If the history is lost for good, no node can tell such an ID from a new one, and the member could never pay again. So `history.accept_unverifiable_ids`, with which such a member already runs release 0.3.0, stays. It now admits only dated IDs,
+and only the member's own. `restore --fill-gaps` with a backup of release 0.3.0 closed the gap in every run, and each repeat then got its first outcome. A refused file now also says that the backfill is stalled.

@@ -27,6 +27,6 @@ have an earlier entry. Unlike `not_sent_before`, a repeat cannot state another t
 - The Go client checks at submission, not at signing, since only then does it know the recipient. It gives another member's node only IDs from the newer half of the window, less the maximum lifetime.
   The ledger itself then discards a used one for as long as [the batch can get entries](expiry-as-outcome.md#why-a-replay-is-safe).
 - Governance actions had 16 random bytes as their ID. About 1 in 7,800 of those reads as dated in the future, and would be refused. They are now UUIDs.
-- Version 3 did not enforce the time. An ID that it admitted, and that got its entry more than the maximum lifetime before its stated time, is outside the argument.
+- Version 3 did not enforce the time. An ID that it admitted, and that got its entry more than the maximum lifetime before its stated time, is outside the argument. It paid twice in a test, so such history [now counts as unverifiable](archive-last-copies.md#history-that-every-node-of-release-030-had-pruned).
 - On version 3, a node without the history refuses all IDs. That is less available than release 0.3.0, but never less safe.
 - A member whose history no node or backup holds can still pay with new dated IDs. Its attempts from before the gap stay undetermined, and it can send no files.
