@@ -63,6 +63,6 @@ An old transfer counts like one before version 4: it has no origin, so it also r
 Only a row that is equal needs the flag now. Genesis cannot bind the file, because only its member can compute it. Its name holds the member, the closing's log root and its own hash.
 
 Without the file, a node responds with 503 to each row that an old payment could refuse at any age, as it does while its history has a gap. So a member that has lost its old history needs the flag for good.
-One case is weaker than on the old ledger: the content of a *cancelled* row is not recorded, only that of its retry.
+One case is weaker than on the old ledger: the content of a *cancelled* row is not recorded, only that of its retry. The same holds for a rejected row if the old node runs release 0.3.0.
 
 The tests are in `internal/server/duplicatecheck/predecessors_test.go`. With the earlier rule, an old `MsgId` passed after 14 days.

@@ -90,7 +90,7 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 		o.startNode()
 		o.waitForStatus("the signer has no valid key", func(status client.StatusReport) bool { return strings.Contains(status.Reason, "the consensus key is") })
 	}
-	old[0].runScript(0, successorManual.findBlock("audit export"))
+	old[0].runScript(0, successorManual.findBlock("audit export --output"))
 	devnettest.RequireText(t, old[0].runScript(0, "lindqvist transfer show "+paid.ID), "final")
 
 	var founders []*operator
@@ -110,7 +110,7 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	for _, o := range founders {
 		o.runScript(0, successorManual.findBlock("audit --genesis"), "OLD_DIRECTORY="+old[0].directory)
 		if o == founders[0] {
-			devnettest.RequireText(t, old[0].runScript(0, "lindqvist audit export-payments ledger.export --closing-dir "+filepath.Join(o.directory, "closing")), "4 transfers, of which 0")
+			devnettest.RequireText(t, old[0].runScript(0, "ln -s "+filepath.Join(o.directory, "closing")+" .\n"+successorManual.findBlock("export-payments")), "4 transfers, of which 0")
 		}
 	}
 	for _, o := range old[:3] {
