@@ -236,6 +236,7 @@ func checkLateBranch(t *testing.T, version uint32) {
 
 // The Byzantine members are a third of both committees, and attack while each replaces the other.
 func TestEpochsChangeWhileAThirdIsByzantine(t *testing.T) {
+	testtier.RequireFull(t)
 	runOnEachVersion(t, func(t *testing.T, version uint32) {
 		for _, behavior := range []string{"mixed", "equivocate", "double-vote", "late-branch", "late-notarization", "split-nomination", "false-history"} {
 			t.Run(behavior, func(t *testing.T) {

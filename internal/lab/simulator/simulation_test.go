@@ -205,6 +205,7 @@ func TestMessageRateStaysBoundedThroughDayWithoutQuorum(t *testing.T) {
 }
 
 func TestSplitWithSignersAndProducersOnOppositeSides(t *testing.T) {
+	testtier.RequireFull(t)
 	t.Parallel()
 	runOnEachVersion(t, func(t *testing.T, version uint32) {
 		for name, cutOffCount := range map[string]int{"the signers keep a quorum": 3, "no side has a quorum": 4} {

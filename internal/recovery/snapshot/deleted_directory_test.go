@@ -31,6 +31,7 @@ func TestSnapshotsAndPruningContinueAfterTheirDirectoryIsDeleted(t *testing.T) {
 }
 
 func TestFailedSnapshotIsAPruningError(t *testing.T) {
+	t.Parallel()
 	cluster := newTestCluster(t)
 	cluster.extendChain(6)
 	node := cluster.startNode(testJoiner, vfs.NewMem())

@@ -49,6 +49,7 @@ func TestNodeThatKeepsAllHistoryDoesNotWaitForASubscriber(t *testing.T) {
 }
 
 func TestNodeLearnsLaterEpochsFromOtherPeersIfNoKnownSignerResponds(t *testing.T) {
+	t.Parallel()
 	cluster := newTestClusterFrom(t, protocoltest.NewFixture(testSignerCount+2, testSignerCount, testSignerCount))
 	cluster.extendChain(12)
 	node, subscriber := cluster.startNode(testJoiner, vfs.NewMem()), cluster.startNode(testJoiner+1, vfs.NewMem())

@@ -15,6 +15,7 @@ import (
 )
 
 func TestTimesOfASoleHolderAreBoundedAndDisputedUntilConfirmed(t *testing.T) {
+	t.Parallel()
 	const trueSlot = 4 * testBlockSlots // Of the positions 6 and 7, which are the joiner's.
 	for name, test := range map[string]struct {
 		slot              protocol.Slot

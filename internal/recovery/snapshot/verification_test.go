@@ -69,6 +69,7 @@ func alterRunningBalance(_ *testCluster, diff *ledger.Diff) {
 }
 
 func TestAlteredBackupFailsVerification(t *testing.T) {
+	t.Parallel()
 	versiontest.RunOnVersions(t, checkAlteredBackupFailsVerification)
 }
 
@@ -94,6 +95,7 @@ func checkAlteredBackupFailsVerification(t *testing.T) {
 }
 
 func TestGenuineBackupWaitsForTheSignersOnlyIfItIsPruned(t *testing.T) {
+	t.Parallel()
 	for _, version := range []uint32{protocol.Version1, protocol.Version2} {
 		for _, isPruned := range []bool{false, true} {
 			cluster, node, err := restoreNode(t, version, isPruned, 1, func(*testCluster, *ledger.Diff) {})
