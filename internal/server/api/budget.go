@@ -57,12 +57,15 @@ type budget struct {
 	memoryBytes   atomic.Int64
 	// liveWorkers serve the event streams that follow the head, so that they never queue behind history.
 	historyWorkers, liveWorkers *httpserver.WorkerPool
+	// largeWrites is a semaphore of the event streams whose write has several steps.
+	largeWrites chan struct{}
 }
 
 func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
 	metrics := promauto.With(registerer)
 	httpServer := httpserver.NewServer(registerer, connectionLimit)
 	b := &budget{httpServer: httpServer, historyWorkers: httpServer.NewWorkerPool("history"), liveWorkers: httpServer.NewWorkerPool("live")}
+	b.largeWrites = make(chan struct{}, maxLargeWriteCount)
 	for class := range b.requestShares {
 		b.requestShares[class] = httpserver.TokenShares{}
 	}

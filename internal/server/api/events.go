@@ -27,6 +27,11 @@ const (
 	minSplitEntryCount = 128
 	// tentativePollInterval is how often a stream with tentative events reads the unfinalized chain.
 	tentativePollInterval = 100 * time.Millisecond
+	// A write waits for the goroutines of its connection, which took 130 ms beside thousands of requests on a busy CPU. So a stream
+	// that is behind puts up to maxWriteStepCount steps in one write (journal/plain-members-at-scale.md). maxLargeWriteCount
+	// bounds the memory of such writes. Beyond it, a write has one step.
+	maxWriteStepCount  = 8
+	maxLargeWriteCount = 16
 )
 
 var eventContentType = []string{"text/event-stream"}
@@ -45,6 +50,8 @@ type eventStream struct {
 	readLimit int
 	// reachedHeadAt selects the worker pool.
 	reachedHeadAt time.Time
+	// hasLargeWrite is set while the stream holds an element of budget.largeWrites.
+	hasLargeWrite bool
 	// announced is the unfinalized chain whose entries were sent as tentative events.
 	announced []*ledger.Diff
 	// event is reused, because the protobuf encoder would move each one to the heap.
@@ -124,7 +131,7 @@ func (e *eventStream) sendUntilDone(ctx context.Context) error {
 			workers = e.liveWorkers
 		}
 		err := e.sendChanges(ctx, workers)
-		if e.output.flushOutput(); err != nil {
+		if e.flushChanges(); err != nil {
 			return err
 		}
 		if e.cursor != previousCursor {
@@ -150,7 +157,38 @@ func (e *eventStream) sendHeartbeat() {
 	e.output.flushOutput()
 }
 
-// sendChanges sends one bounded step. Reversals come first, so that none follows the final or new
+// flushChanges ends a large write, and releases its buffer.
+func (e *eventStream) flushChanges() {
+	e.output.flushOutput()
+	if e.hasLargeWrite {
+		e.output.Buffer, e.hasLargeWrite = acquireBuffer(), false
+		<-e.largeWrites
+	}
+}
+
+func (e *eventStream) tryStartLargeWrite() bool {
+	if !e.hasLargeWrite {
+		select {
+		case e.largeWrites <- struct{}{}:
+			e.hasLargeWrite = true
+		default:
+		}
+	}
+	return e.hasLargeWrite
+}
+
+// appendFinalSteps runs the steps of one write. It starts none after half of heartbeatInterval, because each can wait for a worker.
+func (e *eventStream) appendFinalSteps(ctx context.Context, workers *httpserver.WorkerPool, ledgerSize uint64) error {
+	for stepCount, startTime := 1, time.Now(); ; stepCount++ {
+		err := workers.RunStep(ctx, func() error { return e.appendFinalChunk(ledgerSize) })
+		isComplete := e.cursor.Position >= ledgerSize || stepCount == maxWriteStepCount || time.Since(startTime) > heartbeatInterval/2
+		if err != nil || isComplete || !e.tryStartLargeWrite() {
+			return err
+		}
+	}
+}
+
+// sendChanges prepares one bounded write. Reversals come first, so that none follows the final or new
 // tentative event of the same operation.
 func (e *eventStream) sendChanges(ctx context.Context, workers *httpserver.WorkerPool) error {
 	var chain []*ledger.Diff
@@ -166,7 +204,7 @@ func (e *eventStream) sendChanges(ctx context.Context, workers *httpserver.Worke
 	if err := e.sendReversals(ctx, head, chain); err != nil {
 		return err
 	}
-	err := workers.RunStep(ctx, func() error { return e.appendFinalChunk(head.Checkpoint.LedgerSize) })
+	err := e.appendFinalSteps(ctx, workers, head.Checkpoint.LedgerSize)
 	if err != nil || e.cursor.Position != head.Checkpoint.LedgerSize {
 		return err
 	}
@@ -268,11 +306,12 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 
 // appendEntries stops at the end of the step, and returns the number of entries that the cursor has passed.
 func (e *eventStream) appendEntries(entries []ledger.Entry) (int, error) {
+	endSizeBytes := e.output.Len() + stepSizeBytes
 	for index, entry := range entries {
 		if err := e.appendEntryEvents(entry); err != nil {
 			return index, err
 		}
-		if e.output.Len() >= stepSizeBytes {
+		if e.output.Len() >= endSizeBytes {
 			return index + 1, nil
 		}
 	}
