@@ -326,3 +326,23 @@ func BenchmarkEncodeShard(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyNeedlessRepairsAreLimited(t *testing.T) {
+	const slotCount = 50 // 10 s.
+	network := newTestNetwork(4)
+	for isNeedless, expectedCount := range map[bool]int{false: slotCount, true: 14} {
+		requester := newTestNode(network, 0)
+		for slot := protocol.Slot(testSlot); slot < testSlot+slotCount; slot++ {
+			block := buildBlock(t, network, slot, 0)
+			requester.now = network.GetSlotTime(slot)
+			requester.RequestBlocks([]protocol.Turn{block.GetTurn()})
+			if !isNeedless {
+				requester.receiveMessage(t, 1, encodeShard(t, network, block, 1))
+				requester.receiveMessage(t, 2, encodeShard(t, network, block, 2))
+			}
+			requester.AddBlock(block)
+		}
+		require.Len(t, requester.sent, expectedCount, "needless: %t", isNeedless)
+		require.Equal(t, slotCount-expectedCount, requester.dropCounts[dropNeedlessLimit])
+	}
+}

@@ -24,10 +24,11 @@ const (
 
 // The reasons that Config.CountDrop receives. They are metric labels.
 const (
-	dropUnscheduled = "repair_unscheduled"
-	dropUplinkLimit = "repair_uplink_limit"
-	dropShardLimit  = "repair_shard_limit"
-	dropCoding      = "repair_coding"
+	dropUnscheduled   = "repair_unscheduled"
+	dropUplinkLimit   = "repair_uplink_limit"
+	dropShardLimit    = "repair_shard_limit"
+	dropNeedlessLimit = "repair_needless_limit"
+	dropCoding        = "repair_coding"
 )
 
 // Config holds the dependencies of a Repairer. Its functions are called from several goroutines.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -14,6 +15,14 @@ import (
 // maxStoredBytes bounds the shards of incomplete blocks. The signers share it equally, and a shard beyond its sender's share is dropped.
 const maxStoredBytes = 256 << 20
 
+// A repair is needless if its block arrives by another path first. Its shards then only delay the next blocks, which causes further
+// repairs. So a node has one needless repair per needlessRepairCost, after a burst of needlessRepairBurst (journal/plain-members-at-scale.md).
+const (
+	needlessRepairCost    = time.Second
+	needlessRepairBurst   = 4 * needlessRepairCost
+	maxNeedlessRepairDebt = 2 * needlessRepairBurst
+)
+
 // requester collects the shards of the turns that this node has requested.
 type requester struct {
 	*Config
@@ -22,6 +31,8 @@ type requester struct {
 	mutex       sync.Mutex
 	turns       map[protocol.Turn]*requestedTurn
 	storedBytes map[protocol.MemberIndex]int
+	// refilledAt is when the token bucket of needless repairs is full again.
+	refilledAt time.Time
 }
 
 type requestedTurn struct {
@@ -52,10 +63,15 @@ func (r *requester) requestBlocks(turns []protocol.Turn) {
 }
 
 // registerTurns returns those of turns that have not been requested yet. The shards of the others may only be queued.
+// It returns none while the budget of needless repairs is spent.
 func (r *requester) registerTurns(turns []protocol.Turn) (newTurns []protocol.Turn) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pruneTurnsLocked()
+	if debt := r.refilledAt.Sub(r.GetTime()); debt >= needlessRepairBurst && debt <= maxNeedlessRepairDebt { // Only a step of the clock gives more.
+		r.CountDrop(dropNeedlessLimit)
+		return nil
+	}
 	for _, turn := range turns {
 		if r.turns[turn] == nil && r.isRepairable(r.GetTime(), turn.Slot) {
 			r.turns[turn] = &requestedTurn{shardCounts: map[protocol.MemberIndex]int{}}
@@ -88,6 +104,8 @@ func (r *requester) addBlock(header *protocol.Header) {
 	defer r.mutex.Unlock()
 	r.pruneTurnsLocked()
 	if state := r.findOpenTurnLocked(header); state != nil {
+		now := r.GetTime()
+		r.refilledAt = now.Add(min(max(0, r.refilledAt.Sub(now))+needlessRepairCost, maxNeedlessRepairDebt))
 		r.finishBlockLocked(state, header.Hash)
 	}
 }
