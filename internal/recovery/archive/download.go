@@ -48,6 +48,7 @@ type downloader struct {
 	// sizeShifts has the page size of each source.
 	sizeShifts map[protocol.MemberIndex]uint64
 	pacer      pagePacer
+	congestion congestionState
 	// awaitedSince has for each segment since when the node has waited for its parent without progress.
 	awaitedSince map[uint64]time.Time
 	// backoffEnds has the time until which a range or node that no source supplied is skipped, by its first position.
@@ -111,6 +112,7 @@ func (d *downloader) runStep(ctx context.Context) (hasProgress bool, _ error) {
 	if len(share)+len(others) > 0 && d.IsSpaceCritical() {
 		return false, errSpaceIsCritical
 	}
+	others = d.deferIfCongested(others)
 	available := newRanges(Range{d.newRangeFirst, d.target})
 	if assessed := d.assessment.Load(); assessed != nil {
 		available = available.addRanges(assessed.heldRanges...)

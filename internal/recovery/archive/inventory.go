@@ -31,6 +31,23 @@ func (s *Service) newPoller() *poller {
 	}
 }
 
+// pollRegion tells a node that has started its position in the region's tree. A round takes minutes, in which it would download from the holders.
+func (s *Service) pollRegion(ctx context.Context) {
+	const pollsPerTick = 50
+	for ctx.Err() == nil && (s.getLedgerSize() == 0 || s.IsCatchingUp()) {
+		sleepFor(ctx, s.tickInterval)
+	}
+	epoch, polls := s.Network.GetPeerEpoch(), s.newPoller()
+	var group sync.WaitGroup
+	for _, peer := range s.listPeers() {
+		if int(s.Self) < len(epoch.Members) && epoch.Members[peer].Region == epoch.Members[s.Self].Region && ctx.Err() == nil {
+			group.Go(func() { polls.pollPeer(ctx, peer, false) })
+			sleepFor(ctx, s.tickInterval/pollsPerTick)
+		}
+	}
+	group.Wait()
+}
+
 func (s *Service) runPolls(ctx context.Context) {
 	for polls := s.newPoller(); ctx.Err() == nil; sleepFor(ctx, s.tickInterval) {
 		if s.getLedgerSize() > 0 && !s.IsCatchingUp() {

@@ -54,6 +54,8 @@ type Service struct {
 	workError atomic.Pointer[error]
 
 	remoteReads chan struct{} // A semaphore.
+	// hasCongestionReport is set by ReportConditions, and cleared by the downloader.
+	hasCongestionReport atomic.Bool
 }
 
 // NewService returns a service, which needs calls of Run and RunServer.
@@ -70,6 +72,7 @@ func NewService(config Config) *Service {
 // Run returns nil when ctx ends. Errors are logged and reported in the status: the ledger does not depend on this work.
 func (s *Service) Run(ctx context.Context) error {
 	var group sync.WaitGroup
+	group.Go(func() { s.pollRegion(ctx) })
 	group.Go(func() { s.runPolls(ctx) })
 	group.Go(func() { s.runScrubber(ctx) })
 	for downloads := newDownloader(s); ctx.Err() == nil; {

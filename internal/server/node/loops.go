@@ -107,6 +107,7 @@ func (n *node) runReplica(ctx context.Context, run *replicaRun) error {
 
 func (n *node) reportProgress(progress replica.Progress) {
 	n.submissions.HandleConditions(progress.Conditions, progress.QuotaNotices)
+	n.archive.ReportConditions(progress.Conditions.Schedule.IsOverdue, progress.Conditions.QueueDelay)
 	for _, block := range progress.AcceptedBlocks {
 		n.submissions.HandleBlock(block)
 		n.ownProducer.recordBlock(n.member, block)
