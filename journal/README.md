@@ -208,6 +208,8 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Runs of the datagram prototype on nodes](datagram-prototype-runs.md): every run of that prototype on nodes, including the invalid ones. *A prototype, since rebuilt.*
 - [An independent test of variant C on real packets](independent-test-of-variant-c.md): latencies and stalls on real packets. *An early build of acknowledged citations.*
 - [Ordinary packets on separate machines](separate-machines.md): 100 signers at an MTU of 1,500; acknowledged citations ended a cycle of redundant blocks. *Release 0.3.0 and builds of 0.4.0.*
+- [What plain members cost the signers](plain-members-at-scale.md): 400 nodes beside a lying third; a starved event stream, the archive's traffic, and the machines' share. *In force.*
+  - [plain-members-at-scale.patch](plain-members-at-scale.patch): the variants behind switches, and the traces; three were dropped.
 - [What breaks first as the network ages and grows](aging.md): five failures that come with a ledger's age. *Release 0.3.0; each has a later decision.*
 
 ### CPU time and throughput

@@ -81,4 +81,4 @@ Commit 9003bbc0 ran each row once on `wan`, with 10 million accounts, single req
 
 The release's failure is mostly its own: it appears with only 100 nodes, on machines on which later builds refuse nothing. The [runs on one machine](real-packets.md) point to TCP on long paths,
 and these to the redundant coding that late blocks kept switched on. We did not measure those two apart here. What remains is traffic that competes with blocks when CPU time or bandwidth is short: repairs, pulls and the archive.
-We have not separated the machines' share of the remaining latency. The next run should compare `"all"` with `"share"` on the same machines, and replace those that lose over 20%.
+[Later runs](plain-members-at-scale.md) separated the machines' share of the remaining latency.
