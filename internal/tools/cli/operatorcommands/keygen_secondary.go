@@ -49,8 +49,8 @@ func newKeygenSecondaryCommand() *cobra.Command {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "\nCopy the primary's payment and memo keys to %s, and its API token to %s. Then run:\n\n"+
-			"  lindqvist governance update --key ADMINISTRATION_KEY --keys %s\n  lindqvist governance export-epochs %s\n  lindqvist init --directory %[2]s --epochs epochs.json\n",
-			keyDirectory, *directory, outputPath, filepath.Join(*directory, "epochs.json"))
+			"  lindqvist governance update --key ADMINISTRATION_KEY --keys %s\n  lindqvist governance export-epochs %s\n  lindqvist init --directory %s --epochs epochs.json\n",
+			keyDirectory, filepath.Join(*directory, "api.token"), outputPath, filepath.Join(*directory, "epochs.json"), *directory)
 		return err
 	}
 	return command
