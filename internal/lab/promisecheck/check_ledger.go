@@ -45,7 +45,7 @@ func (c *checker) checkPrefixes() {
 	}
 }
 
-// listRejectionReasons returns every reason of docs/ledger.md that applies to item.
+// listRejectionReasons returns every reason of docs/reference/protocol.md that applies to item.
 func (c *checker) listRejectionReasons(item *entry) (reasons []string) {
 	fields := item.getDetails()
 	if fields.kind == kindCancellation || (item.reason == "DS02" && c.mayBeRevoked(item)) {
