@@ -66,3 +66,9 @@ Without the file, a node responds with 503 to each row that an old payment could
 One case is weaker than on the old ledger: the content of a *cancelled* row is not recorded, only that of its retry. The same holds for a rejected row if the old node runs release 0.3.0.
 
 The tests are in `internal/server/duplicatecheck/predecessors_test.go`. With the earlier rule, an old `MsgId` passed after 14 days.
+
+### Recurring files
+
+On real processes, the successor of a new ledger refused old messages with and without their UETRs, over HTTP and as files. But it also refused a recurring CSV file with 410, under any reference, memo and flag.
+Each file leaves a note under the [content ID](released-files.md) of its first row, which covers only the creditor, account, amount and currency. The command looks those IDs up for 128 rows, and a successor cannot say that an old ID was only a note.
+The test had changed the creditor, and so missed it. On a successor, the command now looks up only the content IDs that include the reference. The check of equal payments covers what release 0.1.0 sent without one.

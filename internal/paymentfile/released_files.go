@@ -205,10 +205,11 @@ func (h *referenceHistory) stopReleasedCommands(ctx context.Context, file *File)
 	}
 	return runConcurrently(ctx, len(references), len(references), func(ctx context.Context, index int) error {
 		guard := client.NoteRequest{ID: file.deriveContentID(file.derivedIndexes[0], references[index]), Label: guardLabel}
-		if _, err := h.reader.node.SubmitNote(ctx, guard, client.Options{}); !client.HasCode(err, client.CodeIDConflict) {
-			return err
+		_, err := h.reader.node.SubmitNote(ctx, guard, client.Options{})
+		if client.HasCode(err, client.CodeIDConflict) || client.HasCode(err, client.CodeIDOfPredecessor) {
+			return nil
 		}
-		return nil
+		return err
 	})
 }
 
@@ -227,17 +228,23 @@ func (f *File) deriveContentID(index int, reference string) string {
 }
 
 // checkContentIDs fails if release 0.1.0, which sent in file order, started the file under its exact reference or under none.
+// A successor cannot tell an old payment without a reference from the note of another file, so its check of equal payments covers those.
 func (f *File) checkContentIDs(ctx context.Context, reader attemptReader) error {
 	var ids []string
-	references := []string{f.options.Reference, ""}
+	references := []string{f.options.Reference}
+	if reader.network.FirstGenesisHash == "" {
+		references = append(references, "")
+	}
 	for _, index := range f.derivedIndexes[:min(len(f.derivedIndexes), leadingRowCount)] {
-		ids = append(ids, f.deriveContentID(index, references[0]), f.deriveContentID(index, references[1]))
+		for _, reference := range references {
+			ids = append(ids, f.deriveContentID(index, reference))
+		}
 	}
 	return reader.visitKnownIDs(ctx, ids, func(_ context.Context, offset int, operation *client.Operation) error {
 		if operation.Type != protocol.KindTransfer.String() {
 			return nil
 		}
-		reference, sentAt, advice := references[offset%2], cmp.Or(operation.Time, operation.ExpiresAt), "give it its own --reference"
+		reference, sentAt, advice := references[offset%len(references)], cmp.Or(operation.Time, operation.ExpiresAt), "give it its own --reference"
 		if reference == "" {
 			if f.options.AllowsEqualPayments || f.network.Reference.Time.Sub(sentAt) > unnamedFileLifetime {
 				return nil
@@ -246,6 +253,6 @@ func (f *File) checkContentIDs(ctx context.Context, reader attemptReader) error 
 		}
 		return fmt.Errorf("release 0.1.0 sent a payment equal to %s under the reference %q, as transfer %s of %s; "+
 			"finish the file with that release, or if it holds new payments, %s",
-			f.formatLabel(f.Payments[f.derivedIndexes[offset/2]].Number), reference, operation.ID, sentAt.Format(time.RFC3339), advice)
+			f.formatLabel(f.Payments[f.derivedIndexes[offset/len(references)]].Number), reference, operation.ID, sentAt.Format(time.RFC3339), advice)
 	})
 }

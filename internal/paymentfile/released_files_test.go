@@ -1,6 +1,8 @@
 package paymentfile
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -49,4 +51,34 @@ func TestRowFollowsBothItsRetryIDsAndThoseOfEarlierReleases(t *testing.T) {
 		row := loadTestReference(t, "2030-01", append(test.later, newRejection(firstID, "AM04"))...).rows[0]
 		require.Equal(t, []string{test.expectedLastID, test.expectedDuplicateID}, []string{row.last.ID, row.duplicateID}, name)
 	}
+}
+
+// successorNode has no entries, and refuses the IDs that its predecessor has used.
+type successorNode struct {
+	nodeWithOperations
+	predecessorID string
+}
+
+func (n *successorNode) LookUpKnownIDs(_ context.Context, ids []string) (client.IDList, error) {
+	if slices.Contains(ids, n.predecessorID) {
+		return client.IDList{}, &client.Problem{Code: client.CodeIDOfPredecessor}
+	}
+	return client.IDList{}, nil
+}
+
+func (n *successorNode) SubmitNote(ctx context.Context, note client.NoteRequest, _ client.Options) (client.Operation, error) {
+	_, err := n.LookUpKnownIDs(ctx, []string{note.ID})
+	return client.Operation{}, err
+}
+
+func TestGuardOfAnotherFileOnAPredecessorRefusesNoFile(t *testing.T) {
+	file, network := parseText(t, csvHeader+plainRow), *testNetwork
+	file.options.Reference, network.FirstGenesisHash = "2030-02", "first"
+	node := &successorNode{predecessorID: file.deriveContentID(0, "")}
+	reader := attemptReader{node, &network}
+	require.NoError(t, file.checkContentIDs(t.Context(), reader))
+	require.NoError(t, (&referenceHistory{reader: reader}).stopReleasedCommands(t.Context(), file))
+
+	node.predecessorID = file.deriveContentID(0, "2030-02") // Release 0.1.0 may have paid this file there.
+	require.True(t, client.HasCode(file.checkContentIDs(t.Context(), reader), client.CodeIDOfPredecessor))
 }
