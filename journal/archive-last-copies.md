@@ -53,6 +53,17 @@ Nine real nodes on `"share"` with a merge depth of 20 s changed the whole commit
 That took 7.6 s, and 7.4 s from the restart when all nodes were killed right after the change (one run each). Each of the five other members then had all its memos, a wiped party recovered, and its export passed the audit.
 Most of that time is the poll. It was not measured with 400 nodes.
 
+### A review of the removal guard
+
+Reading the guard again found two faults. Each has a test in `handover_test.go` that failed before its fix.
+
+| Fault | Fix |
+|---|---|
+| A sample that the node could not verify counted as served. A member could therefore prevent its removal for good, by claiming a part of lost history that ends where no node has the root. The first test had claimed the whole ledger. | The guard obtains a root as a keeper does: from the page at the claim's end, or else at the segment's end. |
+| The samples of all removed members shared one timeout, in sequence. A silent member used it up, and the next one's real copy then counted as refused. | The members are sampled in parallel. |
+
+Counting every unverifiable sample as refused was simpler, but would let a node that lacks one root remove an honest last holder. A member that really has the last copy, and serves only samples, can still only be suspended.
+
 ## `available_from`
 
 A 410 named the state store's base, whatever the request. A client that continued there skipped what the node could serve: 1,545 entries in the run that showed it. Three kinds of request had that fault.

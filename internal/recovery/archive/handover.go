@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -104,8 +106,7 @@ func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 	if assessed == nil {
 		assessed = &assessment{}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), s.responseTimeout)
-	defer cancel()
+	var exposedParts []Ranges
 	for _, part := range s.listUnkeptRanges(next, assessed.inventories) {
 		for part.First < part.End {
 			epoch, positions := s.findEpoch(part.First)
@@ -116,15 +117,21 @@ func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 			}
 			signers := slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool { return next.Members[signer].State == protocol.MemberRemoved })
 			exposed := newRanges(Range{positions.First, min(positions.End, assessed.settledSize)})
-			exposed = exposed.subtractRanges(selectHeldByMoreThan(len(epoch.Signers)/3, signers, assessed.inventories, exposed)...)
-			for _, member := range removed {
-				if err := s.checkHoldsNone(ctx, member, assessed.inventories[member].held, exposed); err != nil {
-					return err
-				}
-			}
+			exposedParts = append(exposedParts, exposed.subtractRanges(selectHeldByMoreThan(len(epoch.Signers)/3, signers, assessed.inventories, exposed)...))
 		}
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(context.Background(), s.responseTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, member := range removed { // In parallel, so that a silent member does not use up the timeout of another.
+		group.Go(func() (err error) {
+			for index := 0; err == nil && index < len(exposedParts); index++ {
+				err = s.checkHoldsNone(ctx, member, assessed.inventories[member].held, exposedParts[index])
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // listUnkeptRanges returns the positions that at most a third of their keepers in next hold, by inventories.
@@ -161,7 +168,7 @@ func (s *Service) checkHoldsNone(ctx context.Context, member protocol.MemberInde
 		return nil
 	}
 	sampled := claimed[rand.IntN(len(claimed))]
-	if member != s.Self && s.isSampleRefused(ctx, member, held, sampled.First+rand.Uint64N(sampled.End-sampled.First)) {
+	if member != s.Self && s.isSampleRefused(ctx, member, held, sampled.First+rand.Uint64N(sampled.End-sampled.First), s.fetchProofRoot) {
 		return nil
 	}
 	return fmt.Errorf("%s holds the positions %d to %d of the archive, and at most a third of their remaining keepers do, expected more; "+

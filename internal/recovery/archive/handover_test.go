@@ -225,3 +225,37 @@ func TestFalseClaimOfLostEntriesDoesNotPreventARemoval(t *testing.T) {
 		require.NoError(t, checkRemovals(c.nodes[0], liar))
 	})
 }
+
+func TestClaimThatEndsAtAnUnknownRootDoesNotPreventARemoval(t *testing.T) {
+	runClusterTest(t, true, 0, func(t *testing.T, c *testCluster) {
+		const liar = 7
+		c.loseBlocks(3) // It ends inside a segment.
+		lostEnd := uint64(len(c.entries))
+		c.commitBlocks(testBlockCount)
+		waitForQuiescence()
+		c.pruneAll()
+		waitForQuiescence()
+		for _, claimed := range []Range{{0, 13}, {lostEnd - 5, lostEnd}} {
+			for _, node := range c.nodes[:liar] {
+				assessed := *node.assessment.Load()
+				assessed.inventories = maps.Clone(assessed.inventories)
+				assessed.inventories[liar] = inventory{held: newRanges(claimed)}
+				node.assessment.Store(&assessed)
+				require.NoError(t, checkRemovals(node, liar), "node %d, claim %v", node.Self, claimed)
+			}
+		}
+	})
+}
+
+func TestSilentMemberDoesNotHideAnotherRemovedMembersCopy(t *testing.T) {
+	runClusterTest(t, true, 2, func(t *testing.T, c *testCluster) {
+		waitForQuiescence()
+		c.pruneAll()
+		waitForQuiescence()
+		keepers := ListKeepers(c.fixture.Genesis, c.nodes[0].Network.GetCurrentEpoch(), 0)[:3]
+		slices.Sort(keepers)
+		c.nodes[keepers[0]].stop() // Their claims remain until the next poll.
+		c.nodes[keepers[1]].stop()
+		require.ErrorContains(t, checkRemovals(c.nodes[0], keepers...), "holds the positions 0 to 49 of the archive")
+	})
+}

@@ -3,11 +3,13 @@ package archive
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -132,7 +134,7 @@ func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex, isSamp
 		sampled := claimed[rand.IntN(len(claimed))]
 		position = sampled.First + rand.Uint64N(sampled.End-sampled.First)
 	}
-	if p.isSampleRefused(ctx, peer, claimed, position) {
+	if p.isSampleRefused(ctx, peer, claimed, position, p.readProofRoot) {
 		p.metrics.failedSamples.Inc()
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -140,15 +142,37 @@ func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex, isSamp
 	}
 }
 
-// isSampleRefused reports whether peer, which claims the positions claimed, fails to serve the entry at position. It is false if this node cannot verify that entry.
-func (s *Service) isSampleRefused(ctx context.Context, peer protocol.MemberIndex, claimed Ranges, position uint64) bool {
+// proofRootFinder returns the ledger size, from end on, and the root in which a peer must prove an entry of a range that ends at end.
+type proofRootFinder func(ctx context.Context, end uint64) (ledgerSize uint64, root protocol.Hash, err error)
+
+// readProofRoot is a proofRootFinder that fails unless this node has the root at end.
+func (s *Service) readProofRoot(_ context.Context, end uint64) (uint64, protocol.Hash, error) {
+	root, err := s.readLogRoot(end)
+	return end, root, err
+}
+
+// fetchProofRoot is a proofRootFinder that obtains the root as a keeper does: from the page at end, or else it selects a later root.
+func (s *Service) fetchProofRoot(ctx context.Context, end uint64) (uint64, protocol.Hash, error) {
+	ledgerSize, root, err := s.findKnownRoot(end)
+	if err != nil || ledgerSize == end {
+		return ledgerSize, root, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.responseTimeout/2) // The sample needs the other half.
+	defer cancel()
+	if next, isFound := s.fetchFromHolders(ctx, pageRequest{Range: Range{end, end + 1}, ledgerSize: ledgerSize, isCore: true}, root); isFound {
+		return end, ledger.ComputeLogRoot(next.Hashes[:bits.OnesCount64(end)]), nil
+	}
+	return ledgerSize, root, nil
+}
+
+// isSampleRefused reports whether peer, which claims the positions claimed, fails to serve the entry at position. It is false if findRoot fails.
+func (s *Service) isSampleRefused(ctx context.Context, peer protocol.MemberIndex, claimed Ranges, position uint64, findRoot proofRootFinder) bool {
 	holding, _ := claimed.findRange(position)
-	request := pageRequest{Range: Range{position, position + 1}, ledgerSize: min(holding.End, getSegmentRange(s.Network.Timing, position).End, s.getLedgerSize())}
-	root, err := s.readLogRoot(request.ledgerSize)
+	ledgerSize, root, err := findRoot(ctx, min(holding.End, getSegmentRange(s.Network.Timing, position).End, s.getLedgerSize()))
 	if err != nil {
 		return false
 	}
-	_, isValid := s.fetchPage(ctx, peer, request, root)
+	_, isValid := s.fetchPage(ctx, peer, pageRequest{Range: Range{position, position + 1}, ledgerSize: ledgerSize}, root)
 	return !isValid
 }
 
