@@ -251,6 +251,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Review of the uplink's pacer and of the datagrams](network-review.md): a longer route counted as a full uplink; no defect in keys or parser. *Builds of 0.4.0.*
 - [An independent test of old IDs and of the recovery of own entries](independent-test-of-old-ids.md): no double payment, lost entry or wrong response. *Builds of 0.4.0.*
 - [An independent test of payment files, protobuf and the capacity](independent-test-of-files.md): no double payment or wrong response, and a larger burst rejected. *Builds of 0.4.0.*
+- [The testers' reproducers on release 0.4.0](reproducers-on-version-4.md): no double payment, loss or wrong answer in 201 scripts; on TCP with loss, a crashed third is slower than in 0.3.0.
 
 ## Bugs
 

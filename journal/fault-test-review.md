@@ -27,3 +27,11 @@ earlier workloads back, with that capacity in genesis. They keep the later workl
 | `TestSaturatedThirdCausesNoRefusalElsewhere`, step from 8,000/s to 64,000/s | 100,000 | No refusal at a fast member in 20 of 20 seeds |
 | The same | Default, 50,000 | 306 to 516 refusals in three seeds. The load exceeds the capacity, so that is the documented rule. |
 | The same test, step to four times the base load | Default | No refusal at a fast member in 20 of 20 seeds |
+
+## Seeds that fail the saturated third's test
+
+With the default capacity, seeds 65, 67 and 69 of the first 100 refuse 26, 26 and 7 transfers, each at one sender of the step and for at most 0.5 s. The traces show a false overload.
+In two, finality pauses for 2 s while the slow third falls behind. In all three, the node's estimate of the network's load is 1.5 to 2 times the true one, because it extrapolates from its own share, whose average lags the step.
+
+That is an imprecision of the product, and breaks no promise: latency alone causes no refusal only up to 10,000 transfers/s, and this load stands for 32,000. [Without the extrapolation](subscribers.md), a real overload
+has a p99 of up to 8.6 s instead of 4.6 s. So nothing was changed, and the test keeps its seed.
