@@ -1,11 +1,14 @@
 package node
 
 import (
+	"bufio"
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -70,6 +73,17 @@ func (c *testCluster) requireMemo(reader *testNode, expected *client.Operation, 
 	}, testTimeout, 20*time.Millisecond)
 	require.Equal(c.t, expected.Position, actual.Position)
 	require.Equal(c.t, expectedMemo, actual.Memo)
+}
+
+var subscriptionBlocksPattern = regexp.MustCompile(`(?m)^lindqvist_subscription_blocks_total [1-9]`)
+
+func hasSubscriptionBlocks(running *testNode) bool {
+	response, err := http.Get("http://" + running.config.APIListenAddress + "/metrics")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return subscriptionBlocksPattern.MatchReader(bufio.NewReader(response.Body))
 }
 
 // countFilteredBlocks stops running, and counts its filtered blocks in the past of epoch 0's end, and those that the
@@ -160,6 +174,9 @@ func TestSubscriberThatGainsARoleVotesOnlyForWholeBlocks(t *testing.T) {
 		return status.Checkpoint.Epoch == 1 && status.State == client.NodeReady
 	})
 	c.nodes[3].stopNode() // The quorum needs the new signer.
+	// Until its subscription starts, the former holder can still get whole blocks.
+	require.Eventually(t, func() bool { return hasSubscriptionBlocks(c.nodes[0]) }, testTimeout, 20*time.Millisecond)
+	c.requireMemo(c.nodes[0], c.payWithMemo(1, 2), "")
 	credit := c.payWithMemo(1, 0)
 	c.requireMemo(c.nodes[0], credit, credit.Memo)
 	require.Equal(t, earlierStartCount, startCount.Load(), "the new role interrupted the node's API")
