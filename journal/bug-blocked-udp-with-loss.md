@@ -10,5 +10,5 @@ The README had three rows for this. Each case has its own entry, with the attemp
 | [A lying third at 1% loss, simulated](bug-attack-onset-with-loss.md) | 12 to 26 s in many runs, sometimes with refusals. A crashed third once gave 13 s. That is [worse than with release 0.3.0's rules](promise-check-of-version-4.md#review-of-the-changed-fault-tests). | 4 to 8 s |
 | [A crashed third at 1% emulated loss, with 2 KB at 5,000/s](reproducers-on-version-4.md#failures) | 10 to 22 s, where release 0.3.0 took 6 to 9 s. One run each. | 2.5 to 3.5 s at 2,000/s. Four cores did not carry 5,000/s. |
 
-**Test.** `TestKnownIssuesStillShow/blocked-udp-with-loss` runs the lying third: `boundary-echoed` on 25 nodes. The p99 of the worst 10 s was 14.5, 9.6 and 11.6 s in seeds 0 to 2.
+**Test.** `TestKnownIssuesStillShow/blocked-udp-with-loss` runs the lying third: `boundary-echoed` on 25 nodes, with 3% loss. Its p99 was 19 to 26 s in four seeds, and 4.7 to 6.1 s with datagrams. At first it had 1% loss, but after a later change the first seed that showed the bug was the eighth.
 The simulator has no congestion window, so it cannot show the first two. Their Python scripts are in `internal/lab/knownissues/testdata/network` at commit d83c466f. They were not run again for this entry.

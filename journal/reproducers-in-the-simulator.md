@@ -13,7 +13,7 @@ A single seed would report a fix after any change of the schedule of events. So 
 
 | Known issue | Result | Without the trigger, in two seeds |
 |---|---|---|
-| `blocked-udp-with-loss` | p99 of 14.5 s | Fails with datagrams |
+| `blocked-udp-with-loss` | p99 of 26 s at 3% loss | Fails with datagrams |
 | `large-attack-fills-slow-links` | 18.6 s with 20 signers at 150 Mbit/s | Fails at 1,000 Mbit/s |
 | `equivocation-flood-exceeds-limit` | 13.4 s, and 51 refusals | Fails with a silent third |
 | `network-change-is-slow` | 15.2 s | Fails with all links |
