@@ -10,6 +10,7 @@ import (
 )
 
 func TestGenericAdversaryIsSurvived(t *testing.T) {
+	t.Parallel()
 	messageCounts := map[protocol.MessageType]uint64{}
 	RunSeeds(t.Context(), 0, testtier.SelectSeedCount(6, 200), NewAdversaryConfig, func(_ uint64, result Result, err error) {
 		if err != nil {

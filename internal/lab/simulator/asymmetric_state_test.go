@@ -29,10 +29,12 @@ func assertLatencyUnderAttack(t *testing.T, behavior string) {
 }
 
 func TestCertificatesThatOnlyTheVoteFilterHoldsDoNotStallFinality(t *testing.T) {
+	t.Parallel()
 	assertLatencyUnderAttack(t, "withhold-certificates")
 }
 
 func TestSponsoredEquivocationsDoNotIsolateHonestProducers(t *testing.T) {
+	t.Parallel()
 	assertLatencyUnderAttack(t, "sponsor-equivocations")
 }
 

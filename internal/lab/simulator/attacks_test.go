@@ -99,6 +99,7 @@ func computeRegionCountOctile(regions map[protocol.Hash]map[int]bool, octile int
 
 func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	expectedTraces := map[string]attackTrace{
 		"adapted":                  {regionCount: 5, hasEarlySkip: true, hasRevelation: true},
 		"majority":                 {regionCount: 3},
@@ -181,6 +182,7 @@ func TestOrderingAcceptsBlocksAboveTheBaseSizeLimit(t *testing.T) {
 
 func TestCitationAttacksKeepThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	for _, name := range byzantine.CitationAttacks {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 )
 
 func TestBlocksGrowToCarryALoadAboveTheBaseLimit(t *testing.T) {
+	t.Parallel()
 	const blocksPerSecond, baseTransfersPerSecond, restartTime = 10, 200, 16 * time.Second
 	result, err := Run(Config{
 		MemberCount: 8, ProducerCount: 7, SignerCount: 7, GetRoundTripTime: GetNamedNetwork(labnet.NetworkWAN),

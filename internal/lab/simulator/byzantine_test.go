@@ -156,6 +156,7 @@ var attackEffects = map[string]attackEffect{
 
 func TestEveryAttackTakesEffectAndIsSurvived(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	runOnEachVersion(t, checkEveryAttack)
 }
 
@@ -237,6 +238,7 @@ func checkLateBranch(t *testing.T, version uint32) {
 // The Byzantine members are a third of both committees, and attack while each replaces the other.
 func TestEpochsChangeWhileAThirdIsByzantine(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	runOnEachVersion(t, func(t *testing.T, version uint32) {
 		for _, behavior := range []string{"mixed", "equivocate", "double-vote", "late-branch", "late-notarization", "split-nomination", "false-history"} {
 			t.Run(behavior, func(t *testing.T) {
@@ -260,6 +262,7 @@ func TestEpochsChangeWhileAThirdIsByzantine(t *testing.T) {
 }
 
 func TestAttackRejectsUnknownBehavior(t *testing.T) {
+	t.Parallel()
 	if err := new(Config).SetAttack(Attack{Behaviors: []string{"censor", "unknown"}}); err == nil {
 		t.Error("SetAttack accepted an unknown behavior")
 	}

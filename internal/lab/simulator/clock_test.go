@@ -79,6 +79,7 @@ func TestWrongClocksCostTimeOnlyWhileTheyAreWrong(t *testing.T) {
 }
 
 func TestSignerFollowsACertifiedTimeThatNoQuorumReports(t *testing.T) {
+	t.Parallel()
 	for _, version := range liveVersions {
 		// Members 0 to 2 finalize a future slot. Member 0 stops before member 3 can measure their times.
 		config := newWANConfig(4, 4, 4, 15*time.Second, newClockStep(0, 3, time.Hour, 2, 9), newRestart(0, 3, 3),
@@ -92,6 +93,7 @@ func TestSignerFollowsACertifiedTimeThatNoQuorumReports(t *testing.T) {
 }
 
 func TestSignersFollowAFutureNotarizationThatIsNotFinal(t *testing.T) {
+	t.Parallel()
 	// The outage starts at several times, so that one falls between a notarization and its finalization.
 	const firstOutageTime = 4300 * time.Millisecond
 	for _, version := range liveVersions {
@@ -107,6 +109,7 @@ func TestSignersFollowAFutureNotarizationThatIsNotFinal(t *testing.T) {
 }
 
 func TestCheckerAcceptsAVoteBelowTheVotersFinalBlockAfterPruning(t *testing.T) {
+	t.Parallel()
 	// The outage exceeds the retention, so the first finalization after it prunes the last committed block.
 	config := newWANConfig(4, 4, 4, 25*time.Second,
 		Fault{Kind: FaultPowerLoss, Members: listMemberRange(0, 4), At: 3 * time.Second, Duration: 17 * time.Second}, newClockStep(0, 2, -day, 5, 21))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestMessagesUseTheConnectionsOfTheTransport(t *testing.T) {
+	t.Parallel()
 	const producer, signer, plainMember, neighbor, roundTripTime = 0, 4, 6, 1, 100 * time.Millisecond
 	s := &simulation{fixture: protocoltest.NewFixture(7, 4, 5)}
 	s.GetRoundTripTime = func(_, _ protocol.MemberIndex) time.Duration { return roundTripTime }

@@ -32,6 +32,7 @@ var finalityPause = Fault{Kind: FaultPause, At: faultStart, Duration: 3 * time.S
 
 func TestCoordinationEndsAfterAPause(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	scenario := Scenario{Name: "steady", MemberCount: 25, TransfersPerSecond: 15, Duration: 45 * time.Second}
 	runSeedsOnHarsh(t, liveVersions, scenario, 3, func(t *testing.T, config Config) {
 		config.Faults = []Fault{finalityPause}
@@ -47,6 +48,7 @@ func TestCoordinationEndsAfterAPause(t *testing.T) {
 
 func TestAttacksUnderPacketLossKeepThePromisedLatencyAtEverySize(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	for _, testCase := range []struct {
 		behavior    string
 		memberCount int
@@ -71,6 +73,7 @@ func TestAttacksUnderPacketLossKeepThePromisedLatencyAtEverySize(t *testing.T) {
 
 func TestByzantineRegionAmongFewProducersKeepsThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	for _, behavior := range []string{"false-region-large", "false-region-voting-large"} {
 		scenario := Scenario{Name: "byzantine", Behaviors: []string{behavior}, MemberCount: 20, TransfersPerSecond: 8000, Duration: 30 * time.Second}
 		runOnEachTransport(t, scenario, func(t *testing.T, scenario Scenario) {
@@ -82,6 +85,7 @@ func TestByzantineRegionAmongFewProducersKeepsThePromisedLatency(t *testing.T) {
 // In these schedules, Byzantine producers lead many of the rounds that may change the chain. Each once took over 16 s.
 func TestEchoedPreferencesKeepNoTwoChainsAlive(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	for _, seed := range []uint64{1, 6} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -28,6 +28,7 @@ func checkRandomFaultsWithRelays(tb testing.TB, seedCount uint64) {
 }
 
 func TestRandomFaultsKeepPromisesWithRelays(t *testing.T) {
+	t.Parallel()
 	checkRandomFaultsWithRelays(t, testtier.SelectSeedCount(8, 40))
 }
 
@@ -40,6 +41,7 @@ func BenchmarkRandomFaultsWithRelays(b *testing.B) {
 
 func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	config := newDisseminationConfig(1, "wan", "healthy", 10, 75, 0) // A third of the signers are relays.
 	config.TransfersPerSecond, config.LateMessagesPerMille = 5, 0
 	regional := runOrFail(t, enableRelays(config))

@@ -53,6 +53,7 @@ func (f *mergeRootForker) Advance(now time.Time) (consensus.Output, error) {
 // TestForkAtTheMergeRootAbandonsNoHonestBlock has one Byzantine producer of 50, and a merge depth of 6 s instead of 20 minutes.
 func TestForkAtTheMergeRootAbandonsNoHonestBlock(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	runOnEachVersion(t, func(t *testing.T, version uint32) {
 		for _, forkOffset := range []protocol.Slot{15, 0} {
 			t.Run(fmt.Sprint("offset", forkOffset), func(t *testing.T) {

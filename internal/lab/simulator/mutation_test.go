@@ -15,6 +15,7 @@ import (
 // TestMutationsOfProductionCodeAreCaught compiles this package's tests with one defect in the replica.
 func TestMutationsOfProductionCodeAreCaught(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	const anyRun, epochRun = "TestWipedSignerDoesNotCompleteAQuorum", "TestVotesOfTheNextEpochAreDeferred"
 	// Later slots replace a position whose votes are lost, so no simulation stops.
 	const filterTest = "TestCertificateThatTheMachineLacksDropsNoVote"
@@ -34,6 +35,7 @@ func TestMutationsOfProductionCodeAreCaught(t *testing.T) {
 			"\n\tf.cacheCertificateLocked(certificate)\nf.isHeld[certificate.Statement] = true\n", filterTest, "--- FAIL: " + filterTest},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			path, directory := filepath.Join("../../replica", mutation.path), t.TempDir()
 			source, err := os.ReadFile(path)
 			if count := bytes.Count(source, []byte(mutation.original)); err != nil || count != 1 {

@@ -29,6 +29,7 @@ func newOverloadConfig(slowCount int) Config {
 }
 
 func TestOverloadIsRefusedAtItsSource(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		slowCount               int
 		maxFirstRefusal, maxP99 time.Duration
@@ -68,6 +69,7 @@ func TestOverloadIsRefusedAtItsSource(t *testing.T) {
 
 func TestSaturatedThirdCausesNoRefusalElsewhere(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	// The base rate stands for 8,000 transfers/s. Each step ends at twice the slow members' capacity, and within the governed one.
 	for name, test := range map[string]struct{ baseRate, capacityPerSecond int }{
 		"step to 32,000 at the default capacity":  {baseRate: 100},

@@ -53,6 +53,7 @@ func runOnEachTransport(t *testing.T, scenario Scenario, test func(t *testing.T,
 
 func TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	for _, scenario := range []Scenario{
 		{Name: "crash", TransfersPerSecond: 20_000},
 		{Name: "byzantine", Behaviors: []string{"evasive-flip"}, TransfersPerSecond: 8000},
@@ -74,6 +75,7 @@ func TestBlocksThatOneRegionLacksKeepThePromisedLatency(t *testing.T) {
 
 func TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	const seedCount = 6
 	for _, scenario := range []Scenario{
 		{Behaviors: []string{"large"}, MemberCount: 50, LossPercent: 1, Duration: 20 * time.Second},

@@ -81,6 +81,7 @@ func checkStall(t *testing.T, result Result, from, to time.Duration) {
 }
 
 func TestRandomFaultsKeepPromises(t *testing.T) {
+	t.Parallel()
 	var epochCount, segmentCount, tieBreakViewCount uint64
 	RunSeeds(t.Context(), 0, testtier.SelectSeedCount(40, 600), NewRandomConfig, func(_ uint64, result Result, err error) {
 		if err != nil {
@@ -106,6 +107,7 @@ func TestSeedDeterminesRun(t *testing.T) {
 
 func TestPlantedBugsAreCaught(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	const seedCount = 1000
 	for name, bug := range map[string]Bug{"no chain check": BugNoSlotChainCheck, "no fsync": BugNoSyncBeforeVote, "small quorum": BugSmallQuorum} {
 		t.Run(name, func(t *testing.T) {

@@ -24,6 +24,7 @@ func checkLatencyLimit(t *testing.T, result Result, perMille int, from, limit ti
 }
 
 func TestOneGenesisServesBothNetworksWithoutANominator(t *testing.T) {
+	t.Parallel()
 	for network, limit := range map[string]time.Duration{"wan": 1200 * time.Millisecond, "harsh": 2800 * time.Millisecond} {
 		config := newTenSignerConfig(30 * time.Second)
 		config.GetRoundTripTime = GetNamedNetwork(network)
@@ -36,6 +37,7 @@ func TestOneGenesisServesBothNetworksWithoutANominator(t *testing.T) {
 }
 
 func TestSignerWithALostLogSoonCompletesQuorums(t *testing.T) {
+	t.Parallel()
 	config := newTenSignerConfig(25*time.Second,
 		Fault{Kind: FaultEmptyDisk, At: 5 * time.Second, Duration: time.Second, Members: listMemberRange(9, 1)},
 		Fault{Kind: FaultPowerLoss, At: 13 * time.Second, Duration: forever, Members: listMemberRange(0, 3)})
@@ -43,6 +45,7 @@ func TestSignerWithALostLogSoonCompletesQuorums(t *testing.T) {
 }
 
 func TestActivationRefusesNoTransfer(t *testing.T) {
+	t.Parallel()
 	config := newTenSignerConfig(20*time.Second, Fault{Kind: FaultEpochChange, At: 8 * time.Second, Change: &governance.Change{ProtocolVersion: protocol.LatestVersion}})
 	config.ProtocolVersion = protocol.OldestLiveVersion
 	result := runOrFail(t, config)
@@ -55,6 +58,7 @@ func TestActivationRefusesNoTransfer(t *testing.T) {
 
 func TestSlotVotesResumeAfterASplit(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	const splitAt, healedAt = 5 * time.Second, 65 * time.Second
 	config := newTenSignerConfig(100*time.Second, Fault{Kind: FaultPartition, At: splitAt, Duration: healedAt - splitAt, Members: listMemberRange(0, 4)})
 	result := runOrFail(t, config)
@@ -66,6 +70,7 @@ func TestSlotVotesResumeAfterASplit(t *testing.T) {
 }
 
 func TestIdleNetworkSkipsMostRounds(t *testing.T) {
+	t.Parallel()
 	config := newTenSignerConfig(45 * time.Second)
 	config.TransfersPerSecond = 0
 	result := runOrFail(t, config)
@@ -76,6 +81,7 @@ func TestIdleNetworkSkipsMostRounds(t *testing.T) {
 
 func TestNoAttackDelaysSlotVotesBeyondTheRequiredTime(t *testing.T) {
 	testtier.RequireFull(t)
+	t.Parallel()
 	for _, attack := range byzantine.Attacks {
 		t.Run(attack, func(t *testing.T) {
 			t.Parallel()

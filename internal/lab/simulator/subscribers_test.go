@@ -22,6 +22,7 @@ func newSubscriberConfig(memberCount, holderCount int, duration time.Duration, f
 }
 
 func TestByzantineHoldersCostSubscribersOnlyTime(t *testing.T) {
+	t.Parallel()
 	// Each function changes a body, and reports whether it is sent.
 	for name, changeBlock := range map[string]func(*protocol.FilteredBlock) bool{
 		"silent": func(*protocol.FilteredBlock) bool { return false },

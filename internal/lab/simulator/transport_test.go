@@ -10,6 +10,7 @@ import (
 
 // TCP is the fallback where UDP is blocked. It delivers in order, so it gives each seed another schedule than datagrams do.
 func TestRandomFaultsAndTheGenericAdversaryAreSurvivedOnTCP(t *testing.T) {
+	t.Parallel()
 	for name, search := range map[string]struct {
 		newConfig func(seed uint64) Config
 		seedCount uint64
