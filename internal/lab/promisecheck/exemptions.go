@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
@@ -42,15 +44,30 @@ func isUndecodedBulkRequest(refusal *response) bool {
 // missing history): the request needs an older entry, and is no look-up of one of the own member's entries.
 func (c *checker) isBeyondRetention(source *origin, problem *client.Problem) bool {
 	position, isFound := findRequestedPosition(source.path)
+	isLookup := !isFound
 	if problem.Position != nil {
 		position, isFound = *problem.Position, true
+	} else if unpaid := c.findRetriableOutcome(source.path); unpaid != nil && problem.IsRetryable {
+		position, isFound = uint64(unpaid.position), true
 	}
 	if c.retention == 0 || problem.Code != client.CodeHistoryPruned || !isFound || position >= uint64(len(c.ledger)) {
 		return false
 	}
 	item := &c.ledger[position]
 	isOwn := item.getDebtor() == c.getMemberName(source.node) || (item.involvesMember(c.getMemberName(source.node)) && item.status != client.StatusExpired)
-	return (problem.Position == nil || !isOwn) && time.UnixMilli(item.executedAtMs).Add(c.retention).Before(source.receivedAt.Add(clockError))
+	return (!isLookup || !isOwn) && time.UnixMilli(item.executedAtMs).Add(c.retention).Before(source.receivedAt.Add(clockError))
+}
+
+// findRetriableOutcome returns the expiry marker or the lack of funds, from before protocol version 4, of the ID that path looks up, or nil.
+// A 410 states no position for those, because that would mean that the ID must not be paid again.
+func (c *checker) findRetriableOutcome(path string) *entry {
+	path, _, _ = strings.Cut(path, "?")
+	path = strings.TrimSuffix(path, "/receipt")
+	id, _ := uuid.Parse(path[strings.LastIndex(path, "/")+1:]) // An invalid ID is zero, which has no outcome.
+	if outcome := c.findOutcome(id); outcome != nil && outcome.position < c.version4Position && (outcome.isExpiryMarker || outcome.reason == "AM04") {
+		return outcome
+	}
+	return nil
 }
 
 // findRequestedPosition returns the first position that the request for a ledger page or a consistency proof needs.

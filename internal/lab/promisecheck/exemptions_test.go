@@ -3,6 +3,7 @@ package promisecheck
 import (
 	"testing"
 	"time"
+	"unique"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,6 +121,25 @@ func TestRetentionExcusesOnlyOldEntriesOfOtherMembers(t *testing.T) {
 		"recent page":            func(r *record) { r.problems[0].path = "/v1/ledger?from=2&limit=50" },
 		"own statement":          func(r *record) { r.problems[0].path = "/v1/accounts/member-000/a/statement?cursor=0" },
 	})
+}
+
+func TestPrunedOutcomeLacksItsPositionOnlyIfVersion3AllowedARetry(t *testing.T) {
+	for _, index := range []int{rejectedResponse, expiredResponse} {
+		requireNarrowExemption(t, (*checker).checkHistories, func() *record {
+			r := newCorrectRecord()
+			r.retention = time.Minute
+			r.problems[0].Problem, r.problems[0].origin = client.Problem{Code: client.CodeHistoryPruned, IsRetryable: true}, newOrigin(2, 70)
+			r.problems[0].path = getTransferPath(r.responses[index].request) + "/receipt" + waitQuery
+			return r
+		}, map[string]func(*record){
+			"not retryable":        func(r *record) { r.problems[0].IsRetryable = false },
+			"within the retention": func(r *record) { r.retention *= 2 },
+			"debtor's node":        func(r *record) { r.problems[0].node = 0 },
+			"paid ID":              func(r *record) { r.problems[0].path = getTransferPath(r.responses[paidResponse].request) },
+			"unused ID":            func(r *record) { r.problems[0].path = getTransferPath(r.responses[refusedResponse].request) },
+			"version 4":            func(r *record) { r.ledger[0].details = unique.Make(details{kind: kindFence}) },
+		})
+	}
 }
 
 // newKeyChangeRecord returns the record of newFenceRecord in which the last transfer has the only submission, a batch under the revoked key at node 1.
