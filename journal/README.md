@@ -192,6 +192,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [An independent check of the promises](promise-check.md): a second checker, written from the manual alone. **In force.**
 - [The model-based test of payments](payment-model.md): random schedules of the real payment code found defects where features meet. **In force.**
 - [Validating every test response against the OpenAPI description](openapi-validation.md): every test response is validated; six contradictions were found. **In force.**
+- [The duration of the tests and of CI](test-duration.md): waiting tests overlap, and the simulator runs on idle CPU time. **In force.**
 - [The users' manual](manual.md): guides state the rules, generated references hold the exceptions, and a test runs the examples. **In force.**
 
 ## Measurements
