@@ -86,8 +86,15 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	expired, err := primary.ListTransfers(t.Context(), client.TransferQuery{Status: client.StatusExpired})
 	require.NoError(t, err)
 	require.Len(t, expired.Transfers, 1)
-	_, err = secondary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
-	require.ErrorContains(t, err, "repeat the request at another node")
+	// The handoff can precede the secondary's discovery of its exclusion.
+	var status client.Status
+	require.Eventually(t, func() bool {
+		var actual client.Operation
+		actual, err = secondary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
+		status = actual.Status
+		return err != nil || status != client.StatusPending
+	}, testTimeout, 50*time.Millisecond)
+	require.ErrorContains(t, err, "repeat the request at another node", "status %q", status)
 }
 
 // addKeyEpoch starts an epoch in which changeKeys has modified the members.
