@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// It replaces vfs.Default, so it must not run in parallel.
 func TestOutputFileAndItsDirectoryAreSynced(t *testing.T) {
-	t.Parallel()
 	var operations sync.Map
 	defaultFS := vfs.Default
 	vfs.Default = vfs.WithLogging(defaultFS, func(format string, arguments ...any) { operations.Store(fmt.Sprintf(format, arguments...), true) })
