@@ -243,6 +243,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [The 27 exceptions in the documents of 0.2.0](documented-exceptions.md): each narrowed promise, compared with the known issues. *Written for release 0.3.0.*
 - [Where the independent recorded check disagrees with the fixes](recorded-check-adaptations.md): two adaptations of an outside checker were reviewed and tightened. *Written for release 0.3.0.*
 - [The promises with version 4's features together](promise-check-of-version-4.md): a race after a key change, two mistakes of the checker, and the fault tests that fail on TCP. *Written for release 0.4.0.*
+- [The promises of release 0.4.0](promise-check-of-release-0-4-0.md): no loss or wrong answer; a saturated node refused decisions, and the checker had four mistakes. *Written for release 0.4.0.*
 - [Review of the changes to the simulator's fault tests](fault-test-review.md): which fault tests had become weaker. *Written for release 0.3.0.*
 - [Two suspected faults of the core](core-leads.md): neither led to a change; a node with one link can exceed 12 s. *Written for release 0.3.0.*
 - [Leads on restarts, gaps and output files](leads-after-restart-and-gap.md): four of five leads were bugs. *Written for release 0.3.0.*

@@ -27,7 +27,7 @@ We first guessed that client-signed batches had the same race. Their test passed
 
 ## What the checker misjudges
 
-Both cases need a revocation and a new key within seconds of each other. The checker is unchanged, because each correction accepts more histories and needs its own review.
+Both cases need a revocation and a new key within seconds of each other. Each correction accepts more histories, so it waited for [the next check](promise-check-of-release-0-4-0.md#the-key-changes).
 
 | Verdict | History | Correction |
 |---|---|---|
