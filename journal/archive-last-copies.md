@@ -64,6 +64,8 @@ Reading the guard again found two faults. Each has a test in `handover_test.go` 
 
 Counting every unverifiable sample as refused was simpler, but would let a node that lacks one root remove an honest last holder. A member that really has the last copy, and serves only samples, can still only be suspended.
 
+On nine real nodes, all four former holders lost their disks as soon as one reported no entry in handover, and every memo survived (two runs). In other runs, the guard permitted the removal of lost members.
+
 ## `available_from`
 
 A 410 named the state store's base, whatever the request. A client that continued there skipped what the node could serve: 1,545 entries in the run that showed it. Three kinds of request had that fault.
@@ -91,3 +93,6 @@ That has two costs, both only on an upgraded ledger. A wiped node without a back
 
 If the history is lost for good, no node can tell such an ID from a new one, and the member could never pay again. So `history.accept_unverifiable_ids`, with which such a member already runs release 0.3.0, stays. It now admits only dated IDs,
 and only the member's own. `restore --fill-gaps` with a backup of release 0.3.0 closed the gap in every run, and each repeat then got its first outcome. A refused file now also says that the backfill is stalled.
+
+In an independent run on an upgraded ledger, a wiped node refused three old IDs, one of them dated ahead, and paid again by itself after its backfill. On a ledger that began on version 4, a wiped node paid a new dated ID during its backfill.
+A node of release 0.3.0 that relied on the setting could not pay between its upgrade and the activation, which neither the changelog nor the upgrade guide had said.

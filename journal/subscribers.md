@@ -91,6 +91,22 @@ The new replica now replays them.
 
 In one run of the same scenario on three shared cores, the five replacements took 7 to 55 ms, and every phase met its limit, with a p99 of 1.2 to 2.0 s. The promotion of a secondary node still reopens everything, because it changes the node's index.
 
+### An independent test of the replacement
+
+Seven runs of 7 to 9 real nodes gave and took roles under load, three of them with the race detector. All nodes pruned and were on `"share"`. Clients waited for finality and followed event streams.
+
+| Scenario | Count |
+|---|---|
+| Two subscribers gain and lose roles, one of them with a secondary node | 123 replacements |
+| Among those: a pause of 8 s during the switch, a lost disk, or a return to an image from before the gain, with and without the tokens directory | 26 cycles |
+| The whole committee changes, and new signers are killed between the epoch's start and the end of the replacement | 33 kills |
+
+None of 352,127 transfers was lost or doubled, and no event was missing. No node had evidence of a double vote, and the detector reported no race. In the five runs that compared them, no request was refused or took over 8 s,
+and no stream ended, except at a node within seconds of its own fault. Goroutines stayed between 80 and 92, and open files between 56 and 77 as on a node that kept its roles.
+
+We suspected that rereading the vote log would forget the flag of a copied log, but that flag is a stored record. One more run ended at the limit of 32 configuration checks, before its final comparison.
+At about 1,700 transfers/s, one receipt failed `--expect memo`, because the node had exceeded the documented 500 provable memos per second.
+
 ## What a subscriber cannot serve
 
 A subscriber's blocks lack the memos of whoever asks, so only the holders of an epoch can serve its replay. Three things follow.
