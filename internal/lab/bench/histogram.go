@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/json"
 	"math"
 	"strconv"
 	"time"
@@ -19,6 +20,15 @@ func (n Number) MarshalJSON() ([]byte, error) {
 		return []byte(`"inf"`), nil
 	}
 	return strconv.AppendFloat(nil, math.Round(float64(n)*1e4)/1e4, 'f', -1, 64), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (n *Number) UnmarshalJSON(data []byte) error {
+	if string(data) == `"inf"` {
+		*n = infinity
+		return nil
+	}
+	return json.Unmarshal(data, (*float64)(n))
 }
 
 func (n Number) String() string {
