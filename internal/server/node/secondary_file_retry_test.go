@@ -1,7 +1,9 @@
 package node
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -32,8 +34,15 @@ func TestOtherNodeOfTheMemberReportsNoRejectionOfARowThatAFileHasRetried(t *test
 		require.NoError(t, err)
 		sendFile("1.00", false, paymentfile.Options{Reference: options.Reference, RetriesRejected: true})
 
+		// A node that has the retry's manifest, but not the retry yet, refuses the file as unfinished.
+		plan, err := planFile(other, "2000000.00", options)
+		for deadline := time.Now().Add(testTimeout); err != nil && strings.Contains(err.Error(), "1 of which may still be in transit"); {
+			require.True(t, time.Now().Before(deadline), "the retry has not reached the other node after %s: %v", testTimeout, err)
+			time.Sleep(20 * time.Millisecond)
+			plan, err = planFile(other, "2000000.00", options)
+		}
 		// A node that has the retry refuses the original row. Any other plans it as rejected, and finds the retry after its barrier.
-		if plan, err := planFile(other, "2000000.00", options); err != nil {
+		if err != nil {
 			require.ErrorContains(t, err, "another amount")
 		} else {
 			require.NoError(t, plan.Send(t.Context(), false, func(int) {}))
