@@ -36,6 +36,8 @@ type testCluster struct {
 	nodes   []*testNode
 	// peerAddresses maps the index of each running member to its listener. No other address is dialed.
 	peerAddresses sync.Map
+	// unreachableFromSigners holds the indexes of the nodes to which every dial of a signer fails.
+	unreachableFromSigners sync.Map
 }
 
 type testNode struct {
@@ -83,6 +85,9 @@ func startFixtureCluster(t *testing.T, fixture *protocoltest.Fixture, adjustConf
 			History: snapshot.Settings{MaxReplayEntryCount: snapshot.DefaultMaxReplayEntryCount},
 			Logger:  slog.New(slog.DiscardHandler), Hooks: Hooks{Dial: c.dialMember},
 		}
+		if member < testSignerCount {
+			config.Hooks.Dial = c.dialFromSigner
+		}
 		if adjustConfig != nil {
 			adjustConfig(member, &config)
 		}
@@ -99,6 +104,13 @@ func (c *testCluster) dialMember(ctx context.Context, peer protocol.MemberIndex,
 		return nil, errors.New("connection refused")
 	}
 	return transport.DialTCP(ctx, address.(string))
+}
+
+func (c *testCluster) dialFromSigner(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error) {
+	if _, isUnreachable := c.unreachableFromSigners.Load(peer); isUnreachable {
+		return nil, errors.New("no route to host")
+	}
+	return c.dialMember(ctx, peer, address)
 }
 
 func (c *testCluster) startNode(member protocol.MemberIndex, config Config) *testNode {

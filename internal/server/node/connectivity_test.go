@@ -61,8 +61,8 @@ func TestNodeThatReachesOnlyItsSecondaryStaysUnready(t *testing.T) {
 		return c.dialMember(ctx, peer, address)
 	}
 	c.startMemoLoad(c.nodes[1], 2) // The secondary serves filtered blocks.
+	c.unreachableFromSigners.Store(protocol.MemberIndex(testPlainMember), true)
 	isolated := c.startNode(testPlainMember, config)
-	c.peerAddresses.Delete(protocol.MemberIndex(testPlainMember))
 	heights := map[uint64]bool{}
 	for deadline := time.Now().Add(2 * testTimeout); len(heights) < 4; time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the node fetches no checkpoints from its secondary")

@@ -150,7 +150,8 @@ func (c delayedConnection) Close() error {
 func startClusterWithDelayedPrimary(t *testing.T, memberDelayNs, secondaryDelayNs *atomic.Int64) *testCluster {
 	c := startClusterWithSecondaryOf(t, testPlainMember)
 	config := c.nodes[testPlainMember].config
-	// Only the secondary dials this node, which has no role.
+	// A signer with a queued frame would dial the restarted node, and its connection would get secondaryDelayNs.
+	c.unreachableFromSigners.Store(protocol.MemberIndex(testPlainMember), true)
 	config.Hooks.WrapListener = func(listener net.Listener) net.Listener { return delayedListener{listener, secondaryDelayNs} }
 	config.Hooks.Dial = func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error) {
 		conn, err := c.dialMember(ctx, peer, address)
