@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,8 +47,11 @@ func waitForStatus(t *testing.T, apiClient *client.Client, description string, c
 func TestUnsignedBackupOfAReadOnlyLedgerGetsItsHistoryButServesNothing(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	directory, _ := extractArchive(t, releaseArchivePath)
-	configs := loadSignerConfigs(t, directory)
+	directory, genesis := extractArchive(t, releaseArchivePath)
+	configs, clock := loadSignerConfigs(t, directory), newClockAfterGenesis(t, genesis, 48*time.Hour)
+	for index := range configs {
+		configs[index].Hooks.HostClock = clock // The last checkpoint is old, whatever the host's date.
+	}
 	require.NoError(t, os.RemoveAll(configs[0].DataDirectory))
 	_, err := node.Restore(t.Context(), configs[0], bytes.NewReader(readFile(t, directory, "member-000.backup")))
 	require.NoError(t, err)
