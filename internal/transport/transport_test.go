@@ -135,9 +135,17 @@ func TestQueuedMessagesShareOneWrite(t *testing.T) {
 	}
 }
 
+// newPartitionCluster returns a cluster for a test that waits for a reply timeout. It has the default heartbeatInterval,
+// because a longer delay between two ticks counts as a suspension of the process and restarts that timeout.
+func newPartitionCluster(t *testing.T) *testCluster {
+	cluster := newTestCluster(t, 4, 4, 4)
+	cluster.timing.heartbeatInterval = defaultTiming.heartbeatInterval
+	return cluster
+}
+
 func TestSilentPeerIsDetectedAndReconnected(t *testing.T) {
 	t.Parallel()
-	cluster := newTestCluster(t, 4, 4, 4)
+	cluster := newPartitionCluster(t)
 	left, right := cluster.startNode(0), cluster.startNode(1)
 	waitUntilConnected(t, left, right, 2)
 	cluster.isPartitioned.Store(true)
@@ -294,7 +302,7 @@ func TestAddressChangeIsFollowed(t *testing.T) {
 // An idle lane that was heard just before a partition keeps the peer live beyond the other lane's reply timeout.
 func TestIdleLaneClosesIfThePeerIsStillLiveAtTheReplyTimeout(t *testing.T) {
 	t.Parallel()
-	cluster := newTestCluster(t, 4, 4, 4)
+	cluster := newPartitionCluster(t)
 	cluster.timing.livenessTimeout = 2 * cluster.timing.replyTimeout
 	left, right := cluster.startNode(0), cluster.startNode(1, disableDial)
 	waitUntilConnected(t, left, right, 2)
