@@ -11,8 +11,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
+// The test is serial because the heap profile also has the bulk requests of other tests.
 func TestWaitingRequestReleasesItsOperations(t *testing.T) {
-	t.Parallel()
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 8 << 10
 	for _, endpoint := range []string{"bulk", "concurrent"} {

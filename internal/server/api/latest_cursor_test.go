@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -41,7 +40,16 @@ func expireTransfer(t *testing.T, ledger *apitest.Ledger) client.TransferRequest
 
 func TestLatestCursorOfAnyNodeYieldsOnlyLaterExpiries(t *testing.T) {
 	t.Parallel()
-	ledger := apitest.NewLedgerFrom(t, 2, protocoltest.NewFixture(4, 4, 4))
+	checkLatestCursorsSkipEarlierExpiries(t, apitest.NewLedger(t, 2))
+}
+
+func TestLatestCursorOfASecondaryNodeSkipsEarlierSlots(t *testing.T) {
+	t.Parallel()
+	checkLatestCursorsSkipEarlierExpiries(t, apitest.NewLedgerWithSecondary(t))
+}
+
+// checkLatestCursorsSkipEarlierExpiries resumes the first node's stream from the latest cursor of each of two nodes.
+func checkLatestCursorsSkipEarlierExpiries(t *testing.T, ledger *apitest.Ledger) {
 	expireTransfer(t, ledger)
 	ledger.CommitOperations(newScenarioTransfer(1, 1))
 	cursors := []string{fetchLatestCursor(t, ledger.Nodes[0]), fetchLatestCursor(t, ledger.Nodes[1])}
@@ -49,15 +57,6 @@ func TestLatestCursorOfAnyNodeYieldsOnlyLaterExpiries(t *testing.T) {
 	for _, cursor := range cursors {
 		require.Equal(t, later.ID, openEvents(t, ledger.Nodes[0], client.EventQuery{Cursor: cursor})().ID, cursor)
 	}
-}
-
-func TestLatestCursorOfASecondaryNodeSkipsEarlierSlots(t *testing.T) {
-	t.Parallel()
-	ledger := apitest.NewLedgerWithSecondary(t)
-	ledger.CommitOperations(newScenarioTransfer(1, 1))
-	require.Eventually(t, func() bool {
-		return fetchLatestCursor(t, ledger.Nodes[1])[:4] != "1-0-"
-	}, 30*time.Second, 10*time.Millisecond, "sequence 0 replays every expiry of the primary node")
 }
 
 func TestLatestCursorNeedsACurrentCheckpoint(t *testing.T) {
