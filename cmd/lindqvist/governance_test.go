@@ -157,7 +157,7 @@ func removeFounder(t *testing.T, operators []*operator, account string) {
 		devnettest.RequireText(t, remaining[0].runBlock("governance submit"), "epoch 8")
 	}
 	waitForEpoch(operators, 8)
-	payment := "lindqvist transfer --timeout 1s --from " + account + " --to member-001/" + account + " --amount 1 --currency USD --id " + uuid.NewString()
+	payment := "lindqvist transfer --from " + account + " --to member-001/" + account + " --amount 1 --currency USD --id " + uuid.NewString()
 	devnettest.RequireText(t, operators[2].runScript(1, payment), "no authority")
 
 	devnettest.RequireText(t, remaining[0].runGovernance(1, "propose --parameter k=2"), "honest anticone size")
