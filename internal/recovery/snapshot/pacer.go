@@ -27,6 +27,9 @@ func newPacer(ctx context.Context) func() error {
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) {
+	if duration <= 0 { // Concurrent timers that are already due can crash the race detector under synctest (https://go.dev/issue/78156).
+		return
+	}
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():
