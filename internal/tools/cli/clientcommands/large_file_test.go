@@ -29,6 +29,16 @@ func formatLargeRows(rowCount int, debitAccount string) string {
 	return rows.String()
 }
 
+// startLedgerAheadOfClock returns a ledger whose checkpoint stays current although nothing becomes final. Otherwise its node would
+// refuse the later requests of a large file once the test has run for protocol.MaxFinalityLag.
+func startLedgerAheadOfClock(t *testing.T) *apitest.Ledger {
+	ledger := startLedger(t, 1)
+	ledger.AdvanceTime(5 * time.Minute)
+	ledger.ExecuteBlock(0)
+	ledger.Commit()
+	return ledger
+}
+
 // startLimitingProxy refuses bodies above 1 MiB, as nginx does by default. It returns the count of
 // transfers in the submissions that do not wait.
 func startLimitingProxy(t *testing.T, node *apitest.Node) *atomic.Int64 {
@@ -50,7 +60,7 @@ func startLimitingProxy(t *testing.T, node *apitest.Node) *atomic.Int64 {
 
 func TestIndependentRowsPassADefaultProxyWithoutWaiting(t *testing.T) {
 	t.Parallel()
-	ledger := startLedger(t, 1)
+	ledger := startLedgerAheadOfClock(t)
 	startLimitingProxy(t, ledger.Nodes[0])
 	send := newFileCommand(t, "id,"+payrollHeader+formatLargeRows(600, "usd"))
 	expectOutput(t, send+" --no-wait", "000000000599 pending")
@@ -61,7 +71,7 @@ func TestIndependentRowsPassADefaultProxyWithoutWaiting(t *testing.T) {
 
 func TestEachRequestOfAFileFollowsThePreviousOne(t *testing.T) {
 	t.Parallel()
-	ledger := startLedger(t, 1)
+	ledger := startLedgerAheadOfClock(t)
 	var lastID atomic.Pointer[string]
 	lastID.Store(new(""))
 	var requestCount atomic.Int64
@@ -80,7 +90,7 @@ func TestEachRequestOfAFileFollowsThePreviousOne(t *testing.T) {
 
 // A node lacks the earlier request after a failover.
 func TestRequestWaitsForAnEarlierOneThatItsNodeLacks(t *testing.T) {
-	ledger := startLedger(t, 1)
+	ledger := startLedgerAheadOfClock(t)
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
 		if query := request.URL.Query(); query.Has("after") {
 			query.Set("after", uuid.NewString())
@@ -98,7 +108,7 @@ func TestRequestWaitsForAnEarlierOneThatItsNodeLacks(t *testing.T) {
 }
 
 func TestRowsWaitForTheirManifestAlsoIfThatExpires(t *testing.T) {
-	ledger := startLedger(t, 1)
+	ledger := startLedgerAheadOfClock(t)
 	submittedCount := startLimitingProxy(t, ledger.Nodes[0])
 	send := newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,\n", 130))
 	expectError(t, send+" --no-wait --timeout 500ms", "is not known yet")

@@ -87,7 +87,7 @@ func TestExpectedMemoFailsIfTheCreditorCannotDecryptIt(t *testing.T) {
 func TestRepeatsMatchBeyondTheLimitOfVerifiableEnvelopes(t *testing.T) {
 	t.Parallel()
 	ledger := connectLedger(t, apitest.NewLedgerFrom(t, 1, protocoltest.NewFixture(4, 4, 4)))
-	ledger.StartFinalizing()
+	ledger.StartFinalizingWithHeartbeat()
 	send := newFileCommand(t, payrollHeader+strings.Repeat("usd,member-001,usd,1,USD,invoice\n", 1100))
 	expectOutput(t, send, "final")
 	expectOutput(t, "account usd", "Balance: 998900.00 USD")
