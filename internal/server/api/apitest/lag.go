@@ -32,7 +32,7 @@ func (l *Ledger) deliverMissedCommits(node *Node) {
 	for _, missed := range l.commits {
 		if missed.diffs[0].Height > node.store.GetHead().Height {
 			l.checkError(node.store.Commit(missed.diffs, missed.certificate))
-			node.submissions.HandleCommit(missed.diffs)
+			l.applyToOutbox(node, missed.diffs)
 		}
 	}
 }

@@ -223,10 +223,21 @@ func (l *Ledger) Commit() {
 	}
 	// Every store has an entry before its submission returns, so a test can read it at another node.
 	for _, node := range l.listRunningNodes() {
-		node.submissions.HandleCommit(ledgertest.FilterDiffs(diffs, node.index))
+		l.applyToOutbox(node, ledgertest.FilterDiffs(diffs, node.index))
 	}
 	l.executor.MarkCommitted(tip.Height)
 	l.chain = nil
+}
+
+// applyToOutbox returns once the outbox of node has applied diffs, which it does asynchronously. Until then, it would
+// check a request against an earlier checkpoint than the store's.
+func (l *Ledger) applyToOutbox(node *Node, diffs []*ledger.Diff) {
+	commitSignal := node.submissions.GetCommitSignal()
+	node.submissions.HandleCommit(diffs)
+	select {
+	case <-commitSignal:
+	case <-l.ctx.Done():
+	}
 }
 
 // PruneHistory makes node delete all entries that are final now. It commits blocks, since pruning waits for a savepoint.

@@ -112,7 +112,7 @@ func (l *Ledger) runNode(node *Node) {
 	node.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
 			Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring, Peers: l, Registerer: registry,
-			GetTime: time.Now, IsReady: func() bool { return node.GetStatus().State == client.NodeReady }, TrustsDatedIDs: node.TrustsDatedIDs,
+			GetTime: time.Now, IsReady: func() bool { return node.status.Load().State == client.NodeReady }, TrustsDatedIDs: node.TrustsDatedIDs,
 		},
 		Directory: outboxDirectory, FS: node.outboxFS, IsInitialized: true, Store: node.store, Send: l.receiveBatches, Logger: logger,
 	})
