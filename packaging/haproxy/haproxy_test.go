@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -80,14 +81,14 @@ func newMockNode(t *testing.T, name string) *mockNode {
 }
 
 // startProxy returns the URL of a HAProxy with one thread.
-func startProxy(t *testing.T, primary, secondary *mockNode, environment ...string) string {
+func startProxy(t *testing.T, configPath string, primary, secondary *mockNode, environment ...string) string {
 	ports := loopback.NewPortReservations()
 	t.Cleanup(ports.ReleaseAll)
 	address, err := ports.ReserveFreeAddress()
 	require.NoError(t, err)
 	globalPath := filepath.Join(t.TempDir(), "global.cfg")
 	require.NoError(t, os.WriteFile(globalPath, []byte("global\n    nbthread 1\n    maxconn 100\n"), 0o600))
-	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-q", "-f", globalPath, "-f", "haproxy.cfg")
+	command := exec.CommandContext(t.Context(), "haproxy", "-db", "-q", "-f", globalPath, "-f", configPath)
 	command.Env = append([]string{
 		"LINDQVIST_LISTEN=" + address, "LINDQVIST_PRIMARY=" + primary.Listener.Addr().String(), "LINDQVIST_SECONDARY=" + secondary.Listener.Addr().String(),
 	}, environment...)
@@ -132,7 +133,7 @@ func startCleartextNodes(t *testing.T) (primary, secondary *mockNode, url string
 	primary, secondary = newMockNode(t, "primary"), newMockNode(t, "secondary")
 	primary.Start()
 	secondary.Start()
-	url = startProxy(t, primary, secondary)
+	url = startProxy(t, "haproxy.cfg", primary, secondary)
 	waitForNode(t, url, "primary")
 	return primary, secondary, url
 }
@@ -206,8 +207,21 @@ func TestCurrentNodeThatCannotPayPrecedesOneThatOnlyRuns(t *testing.T) {
 	require.Never(t, func() bool { return fetchText(http.MethodGet, url+"/v1/status") == "primary" }, time.Second, 50*time.Millisecond)
 }
 
+// writeConfigWithLongCheckTimeouts returns the path of a copy of haproxy.cfg whose health checks outlast a TLS handshake on a
+// loaded machine. HAProxy limits that handshake to the check's interval, and takes a slower node for down until `rise` checks in a row pass.
+func writeConfigWithLongCheckTimeouts(t *testing.T) string {
+	text, err := os.ReadFile("haproxy.cfg")
+	require.NoError(t, err)
+	text = regexp.MustCompile(`(timeout connect|timeout check|check inter) \w+`).ReplaceAll(text, []byte("$1 3s"))
+	text = regexp.MustCompile(`rise \d+`).ReplaceAll(text, []byte("rise 1"))
+	path := filepath.Join(t.TempDir(), "haproxy.cfg")
+	require.NoError(t, os.WriteFile(path, text, 0o600))
+	return path
+}
+
 func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
 	requireHAProxy(t)
+	configPath := writeConfigWithLongCheckTimeouts(t)
 	var issuers []byte
 	startNode := func(name, host string) *mockNode {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
@@ -225,16 +239,16 @@ func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
 	primary, secondary := startNode("primary", "printer.example"), startNode("secondary", "127.0.0.1")
 	issuerPath := filepath.Join(t.TempDir(), "issuers.pem")
 	require.NoError(t, os.WriteFile(issuerPath, issuers, 0o600))
-	url := startProxy(t, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath)
+	url := startProxy(t, configPath, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath)
 	waitForNode(t, url, "503 Service Unavailable")
 	primary.isReady.Store(false)
 	waitForNode(t, url, "secondary")
 	primary.isReady.Store(true)
-	url = startProxy(t, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=primary.example")
+	url = startProxy(t, configPath, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=primary.example")
 	waitForNode(t, url, "secondary") // The health checks fail at a certificate without the configured name.
 	require.Zero(t, primary.requestCount.Load())
-	url = startProxy(t, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=printer.example")
+	url = startProxy(t, configPath, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=printer.example")
 	waitForNode(t, url, "primary")
-	url = startProxy(t, secondary, primary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=primary.example", "LINDQVIST_SECONDARY_NAME=printer.example")
+	url = startProxy(t, configPath, secondary, primary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=primary.example", "LINDQVIST_SECONDARY_NAME=printer.example")
 	waitForNode(t, url, "primary")
 }
