@@ -46,6 +46,12 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	c, _, secondary := startClusterWithSecondary(t)
+	// By default the secondary refuses submissions from redialTimeout after the signers have stopped.
+	secondary.stopNode()
+	secondary.config.IgnoresStalls = true
+	secondary = c.startNode(testSignerCount, secondary.config)
+	c.nodes[testSignerCount] = secondary
+	c.waitUntilReady()
 	stranded, repeated := newTransferRequest(uuid.NewString()), newTransferRequest(uuid.NewString())
 	// The signers lose the transfers, which the secondary keeps in its outbox.
 	for _, signer := range c.nodes[:testSignerCount] {
@@ -74,6 +80,7 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	require.NoError(t, err)
 	require.Equal(t, client.StatusFinal, paid.Status)
 
+	secondary.config.IgnoresStalls = false
 	secondary = c.startNode(testSignerCount, secondary.config)
 	require.Eventually(t, func() bool {
 		actual, err := primary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
