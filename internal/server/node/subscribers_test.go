@@ -208,6 +208,9 @@ func TestSecondaryThatIsPromotedInAStallVotesOnlyForWholeBlocks(t *testing.T) {
 	c := startClusterWithSecondaryOf(t, 0)
 	secondary := c.nodes[testSecondary]
 	c.startMemoLoad(c.nodes[1], 2)
+	// Only a block with a foreign memo that is final before the promotion is sure to stay filtered.
+	require.Eventually(t, func() bool { return hasSubscriptionBlocks(secondary) }, testTimeout, 20*time.Millisecond)
+	c.requireMemo(secondary, c.payWithMemo(1, 2), "")
 	earlier := c.payWithMemo(1, 0)
 	c.requireMemo(secondary, earlier, earlier.Memo)
 	state, err := administration.FetchState(t.Context(), secondary.Client)
