@@ -728,4 +728,5 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [An outbox test that hung under load](flaky-outbox-test.md): the test waited for a batch that never came; fixed.
 - [A transport test that failed once in CI](flaky-transport-test.md): a shortened timeout closed a connection; fixed.
 - [Tests that failed now and then on a loaded machine](flaky-tests-under-load.md): one bug of the product, and otherwise wrong tests; fixed.
+- [Flaky tests of the API, the transport and the snapshots](flaky-tests-services.md): found by repetition, suspensions and injected delays; fixed.
 - [Flaky tests of the node package](flaky-tests-node.md): five wrong premises, and no wrong answer of the product; fixed.

@@ -1,0 +1,19 @@
+# Flaky tests of the API, the transport and the snapshots
+
+A model ran the test binaries of the client, the services, the transport and the stores about 210 times on six overloaded cores, in the full tier or with the race detector, and repeated the suspect tests further. That showed two failures, both in tests of the API. None was a wrong answer of the product. Three injections then exposed rarer ones:
+
+- suspending a test process for 1.2 s or 3 s at random times
+- a `go test -overlay` with a sleep in the outbox's goroutines
+- an overlay of the runtime that counts the timers of a synctest bubble that are already due when a `select` reads them
+
+| Test | Evidence | Cause | Change |
+|---|---|---|---|
+| `TestRevocationInVersion3DoesNotSucceedWhilePaymentsCanPay` | 1 failure. With a delay of 20 ms in the outbox, five more tests of the API failed. | The outbox applies a commit asynchronously, so it checked the next request against an earlier checkpoint. | `apitest.Ledger.Commit` waits for every outbox. No test of the API then fails with the delay. |
+| `TestWaitingRequestReleasesItsOperations` | 1 failure | It had become parallel, and the heap profile has the bulk requests of all tests. | It is serial again. |
+| `TestSilentPeerIsDetectedAndReconnected`, `TestIdleLaneClosesIfThePeerIsStillLiveAtTheReplyTimeout` | 3 of 3 runs with suspensions | The transport takes a delay of one heartbeat interval for a suspension, and restarts its reply timeouts. The tests had shortened that interval to 300 ms. | They have the default of 1.5 s: 0 of 4 runs failed. The second still fails if the transport forgets the reply timeout. |
+| The snapshots' synctest tests | No failure, but 357 due timers, 13 of them within 20 µs of another thread's | The race detector can crash then ([Go issue 78156](https://go.dev/issue/78156)). The archive's tests, which avoid that with one thread, have 2,519 such pairs. | `sleepFor` starts no timer for a duration of 0, which leaves none. |
+| `TestLatestCursorOfASecondaryNodeSkipsEarlierSlots` | It always took 12 s. | It could not fail. It waited for any response but a cursor with the sequence 0, which every cursor now has, and got the 503 for an outdated checkpoint. | It resumes the primary's stream from the secondary's cursor, and requires only the later expiry. |
+
+**What failed.** The default heartbeat interval for all transport tests broke the backpressure test in 2 of 3 runs with suspensions, because that test shortens the reply timeout to 2 s.
+
+**What remains.** With the process suspended for 3 s at a time, three quarters of the time, `TestEveryCallPassesAFailoverNodeThatCannotServeIt` exceeds its 30 s. Since commits now wait, the API's tests no longer meet a lagging outbox after a commit by chance.
