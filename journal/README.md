@@ -730,3 +730,4 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [Tests that failed now and then on a loaded machine](flaky-tests-under-load.md): one bug of the product, and otherwise wrong tests; fixed.
 - [Flaky tests of the API, the transport and the snapshots](flaky-tests-services.md): found by repetition, suspensions and injected delays; fixed.
 - [Flaky tests of the node package](flaky-tests-node.md): five wrong premises, and no wrong answer of the product; fixed.
+- [Flaky tests of the commands and of real processes](flaky-tests-processes.md): a report that did not decode, an aging fake ledger, slow health checks and a date; fixed.
