@@ -212,6 +212,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [What plain members cost the signers](plain-members-at-scale.md): 400 nodes beside a lying third; a starved event stream, the archive's traffic, and the machines' share. *In force.*
   - [plain-members-at-scale.patch](plain-members-at-scale.patch): the variants behind switches, and the traces; three were dropped.
 - [Release 0.4.0 on 400 nodes](release-0.4.0-separate-machines.md): every run at an MTU of 1,500, beside release 0.3.0; one untraced stall. *Release 0.4.0.*
+- [Release 0.4.0 on one machine](release-0.4.0-one-machine.md): 25 nodes on real packets, and the capacity beside release 0.3.0. *Release 0.4.0.*
 - [The published figures of releases 0.2.0 and 0.3.0](earlier-published-figures.md): up to 1,000 nodes at an MTU of 60,000, and the scenarios that were not repeated. *Releases 0.2.0 and 0.3.0.*
 - [What breaks first as the network ages and grows](aging.md): five failures that come with a ledger's age. *Release 0.3.0; each has a later decision.*
 
