@@ -77,7 +77,7 @@ type Config struct {
 	Epochs []byte
 	// TrustsFailoverNodes skips that verification, which saves a receipt per operation and lets balances
 	// and ledger pages fail over too. It is off because another member could then invent payments. Turn
-	// it on only for nodes of the same operator. See journal/failover-verification.md.
+	// it on only for nodes of the same operator. See journal/decisions/api/failover-verification.md.
 	TrustsFailoverNodes bool
 	// HTTPClient defaults to NewHTTPClient(nil).
 	HTTPClient *http.Client
@@ -89,7 +89,7 @@ type Config struct {
 	RequestTimeout time.Duration
 	// DisablesCoalescing gives every SubmitTransfer call its own HTTP request, which carries the values of the call's
 	// context and is never delayed. It is off because that costs the node several times the CPU; turn it on if
-	// HTTPClient needs those values. See journal/request-coalescing.md.
+	// HTTPClient needs those values. See journal/decisions/api/request-coalescing.md.
 	DisablesCoalescing bool
 }
 

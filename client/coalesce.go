@@ -17,12 +17,12 @@ import (
 
 const (
 	// waitingRequestInterval is the mean time between the requests of calls that wait for finality. It is a
-	// fraction of a slot, for which the node holds a transfer anyway. See journal/request-coalescing.md.
+	// fraction of a slot, for which the node holds a transfer anyway. See journal/decisions/api/request-coalescing.md.
 	waitingRequestInterval = 50 * time.Millisecond
 	// requestInterval applies to calls that wait only for the node's fsync.
 	requestInterval = 5 * time.Millisecond
 	// minBusyCallCount is the number of calls in progress from which the intervals double, because the node of a
-	// large sender is short of CPU time. See journal/request-pacing.md.
+	// large sender is short of CPU time. See journal/decisions/api/request-pacing.md.
 	minBusyCallCount = 256
 	// requestBurstCount lets a few simultaneous calls leave without a delay.
 	requestBurstCount = 8

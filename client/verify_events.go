@@ -23,7 +23,7 @@ const skippedEntriesPerPage = 10_000
 var logRangeFactory = compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
 
 // eventVerifier checks one connection to a failover node. A receipt proves each event, and the entries
-// between two events prove that none was omitted (journal/failover-verification.md).
+// between two events prove that none was omitted (journal/decisions/api/failover-verification.md).
 type eventVerifier struct {
 	client   *Client
 	endpoint Endpoint

@@ -10,7 +10,7 @@ import (
 )
 
 // A node's checkpoint can lack what another node has reported as final: the retry of a payment, or the original of a
-// return or recall. After a barrier it has everything that was final when the run began. See journal/manifests.md.
+// return or recall. After a barrier it has everything that was final when the run began. See journal/decisions/payments/manifests.md.
 
 func passBarrier(ctx context.Context, node Node) error {
 	_, err := node.PassBarrier(ctx)

@@ -17,7 +17,7 @@ import (
 )
 
 // A manifest binds the derived IDs of a reference to the content of their rows before any of them is sent. The manifests
-// of a reference are notes under consecutive IDs, so the ledger orders concurrent runs. See journal/manifests.md.
+// of a reference are notes under consecutive IDs, so the ledger orders concurrent runs. See journal/decisions/payments/manifests.md.
 
 const (
 	manifestFormat = "manifest %d %t %s"

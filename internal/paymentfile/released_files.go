@@ -17,7 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// This file recognizes what releases 0.1.0 to 0.3.0 sent, which wrote no manifests. See journal/released-files.md.
+// This file recognizes what releases 0.1.0 to 0.3.0 sent, which wrote no manifests. See journal/decisions/payments/released-files.md.
 
 const (
 	// contentIDDomain is that of release 0.1.0, which derived IDs from the content.

@@ -10,7 +10,7 @@ import (
 )
 
 // From protocol version 3 on, an identity key cannot choose the IDs that it writes. Its expiry markers need an AttemptProof,
-// and its token revocations a preimage. See journal/bug-identity-key-consumes-ids.md.
+// and its token revocations a preimage. See journal/bugs/identity-key-consumes-ids.md.
 
 // AttemptProof shows that Key signed a batch with Attempts. It is encoded like that batch, except that a flag precedes
 // each operation, and that the other operations are replaced by their hashes.

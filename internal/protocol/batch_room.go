@@ -4,7 +4,7 @@ import "slices"
 
 // In protocol version 3, a high block rate scales a block's limits below the size of one batch. A few blocks per
 // second then have room for one batch beside other operations, so that every batch can still be included.
-// See journal/bug-block-limit-floor-doubles-filler.md.
+// See journal/bugs/block-limit-floor-doubles-filler.md.
 
 const (
 	// batchRoomIntervalMs is the mean time between those blocks. They are those of the first producers of a slot.

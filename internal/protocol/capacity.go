@@ -7,7 +7,7 @@ import (
 )
 
 // The capacity is the rate of transfers that the members' machines are sized for. The highest block limits, the quotas,
-// the bounds on unfinalized work and admission control derive from it. See journal/governed-capacity.md.
+// the bounds on unfinalized work and admission control derive from it. See journal/decisions/consensus/governed-capacity.md.
 const (
 	// DefaultCapacityPerSecond applies unless Parameters.CapacityPerSecond is set, which needs protocol version 4.
 	DefaultCapacityPerSecond = 50_000

@@ -22,7 +22,7 @@ type Credential struct {
 
 // extensionVersion3Request describes the request for an operation that a node admits in protocol version 3, which lacks
 // ExtensionCredential and ExtensionFingerprint. Its value is a byte of flags, followed by the Credential of a named token.
-// That version reads the tag only in an exchange. See journal/operations-across-the-activation.md.
+// That version reads the tag only in an exchange. See journal/decisions/payments/operations-across-the-activation.md.
 const extensionVersion3Request = ExtensionAgreedMemo
 
 // The credentials of no named token. They occur only until one maximum lifetime after the activation of protocol version 4.

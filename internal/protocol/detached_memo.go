@@ -15,7 +15,7 @@ import (
 //	2 * size     | envelope
 //	2 * size + 1 | first three bytes | SHA-256 | creditor's public key, if the envelope has one
 //
-// The second is the descriptor. An encoding that has only descriptors is a core. See journal/detached-memos.md.
+// The second is the descriptor. An encoding that has only descriptors is a core. See journal/decisions/ledger/detached-memos.md.
 
 // MemoForm states what Operation.Memo holds. It is ignored for an empty memo.
 type MemoForm uint8

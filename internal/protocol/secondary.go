@@ -9,7 +9,7 @@ import (
 )
 
 // A secondary node is an element of Configuration.Members, so that it has a peer index like any other node.
-// It is never active, and so has no vote, account or role. See journal/secondary-nodes.md.
+// It is never active, and so has no vote, account or role. See journal/decisions/api/secondary-nodes.md.
 
 // MaxSecondaryCount is the number of nodes that a member may run beside its primary. They are numbered from 1.
 const MaxSecondaryCount = 2

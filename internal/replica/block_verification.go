@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A subscriber verifies one in sampleDivisor of the batches of other members (journal/subscribers.md).
+	// A subscriber verifies one in sampleDivisor of the batches of other members (journal/decisions/network/subscribers.md).
 	sampleDivisor = 16
 	// maxForgedBlockCount bounds the forged blocks that are remembered per producer. The oldest is dropped.
 	maxForgedBlockCount = 16

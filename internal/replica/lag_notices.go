@@ -9,7 +9,7 @@ import (
 )
 
 // A lagging node is connected, but its blocks and votes come too late, and live blocks only take its bandwidth.
-// It tells its peers, which treat it as unreachable until it has caught up (journal/catch-up.md).
+// It tells its peers, which treat it as unreachable until it has caught up (journal/decisions/network/catch-up.md).
 const (
 	// TypeLagNotice is the message type of a lag notice.
 	TypeLagNotice = protocol.FirstFinalityMessageType + 10

@@ -5,7 +5,7 @@ import "time"
 // BBR doubles its rate in each round trip only during its startup. With random loss and bursts of blocks it ends the startup
 // at about the mean load, and then gains a quarter per eight round trips. It also sends almost nothing for two or three round trips in
 // every 10 s, to drain a queue. Both delay blocks by seconds on a long path, so the node restarts BBR while the path shows no
-// congestion (journal/bug-crashed-third-with-real-loss.md).
+// congestion (journal/bugs/crashed-third-with-real-loss.md).
 const (
 	// minManagedRoundTrip excludes the paths on which BBR adapts quickly enough.
 	minManagedRoundTrip = 50 * time.Millisecond

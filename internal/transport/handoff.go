@@ -13,7 +13,7 @@ import (
 )
 
 // A node whose identity key was replaced is no peer. It can still open a handoff session, which has its own application protocol,
-// carries frames in one direction, and ends within the handshake timeout. See journal/bug-replaced-secondary-strands-transfers.md.
+// carries frames in one direction, and ends within the handshake timeout. See journal/bugs/replaced-secondary-strands-transfers.md.
 
 // maxHandoffFrameCount bounds the frames of one session.
 const maxHandoffFrameCount = 64

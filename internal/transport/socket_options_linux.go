@@ -11,7 +11,7 @@ import (
 const initialWindowBytes = 2 << 20
 
 // enlargeReceiveWindow runs before connect or listen. The default window of 64 KiB makes a shard or
-// a batch on a rarely used connection take several round trips (journal/cluster-runs.md). Raising the
+// a batch on a rarely used connection take several round trips (journal/measurements/cluster-runs.md). Raising the
 // low-water mark grows the buffer; unlike SO_RCVBUF, it keeps autotuning and needs no sysctl.
 func enlargeReceiveWindow(_, _ string, rawConn syscall.RawConn) (err error) {
 	controlErr := rawConn.Control(func(descriptor uintptr) {

@@ -9,7 +9,7 @@ import (
 )
 
 // A request for an unknown parent may return a body of the maximum size. No honest producer cites an invalid block, or more
-// equivocations than its quota, so nothing is fetched on the word of one that has, for faultyCitationPenalty (journal/subscribers.md).
+// equivocations than its quota, so nothing is fetched on the word of one that has, for faultyCitationPenalty (journal/decisions/network/subscribers.md).
 const (
 	faultyCitationPenalty = time.Minute
 	// MaxCitedEquivocationBytes is the quota of an honest block for the equivocations that it adds to the past of its anchor.

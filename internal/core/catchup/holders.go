@@ -21,7 +21,7 @@ const (
 
 // holder is a member that claims to have a pending block: it produced, nominated or voted for that
 // block or a descendant. A Byzantine producer can show a block to one honest member only, so the holders
-// may be the only peers that have it (journal/byzantine-latency.md).
+// may be the only peers that have it (journal/measurements/byzantine-latency.md).
 type holder struct {
 	member  protocol.MemberIndex
 	isAsked bool

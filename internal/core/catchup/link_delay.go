@@ -6,7 +6,7 @@ import (
 )
 
 // A response that waits on the node's own inbound link is not lost, and a repeated request only lengthens that
-// queue. So requests and timeouts wait for linkDelayFactor times the link's excess delay (journal/slow-links.md).
+// queue. So requests and timeouts wait for linkDelayFactor times the link's excess delay (journal/decisions/network/slow-links.md).
 const (
 	linkDelayFactor = 2
 	// regularLinkDelay is the most that the fastest block of an interval takes on a link without a queue.

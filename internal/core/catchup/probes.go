@@ -8,7 +8,7 @@ import (
 
 // A probe is the search for a hash whose header is unknown. A hash costs nothing to invent, so each root has
 // a window of concurrent probes. A root needs all of its past, so a probe that never ends delays only
-// a root that could not be accepted anyway (journal/asymmetric-state.md).
+// a root that could not be accepted anyway (journal/decisions/consensus/asymmetric-state.md).
 const (
 	// Each probe may return a body of the maximum size, and an equivocator can sign any number of those.
 	maxProbesPerRoot                = 4

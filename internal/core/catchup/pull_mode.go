@@ -3,7 +3,7 @@ package catchup
 import "time"
 
 // Broadcast costs a node over 1.5 bytes in each direction per payload byte. A node whose link cannot carry that
-// leaves the broadcast, and pulls each certified block once (journal/slow-links.md).
+// leaves the broadcast, and pulls each certified block once (journal/decisions/network/slow-links.md).
 const (
 	// With at most caughtUpRootCount certified blocks missing, the node leaves pull mode.
 	caughtUpRootCount = 2

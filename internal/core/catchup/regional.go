@@ -9,7 +9,7 @@ import (
 
 // A block that only one honest member holds is missing everywhere at once, and that member cannot
 // serve hundreds of copies. So in each region a few seeds ask the holder, while the others poll the
-// members ahead of them in an order that derives from the block's hash (journal/cluster-runs.md).
+// members ahead of them in an order that derives from the block's hash (journal/measurements/cluster-runs.md).
 const (
 	seedCount = 3
 	// pollFanOut is the factor by which each round of polls multiplies the members that have the block.

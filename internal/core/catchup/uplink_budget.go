@@ -8,7 +8,7 @@ import (
 )
 
 // A block that is late because links are full is requested by everyone, and each response makes the next block later still.
-// So responses get only a share of the uplink (journal/full-links.md).
+// So responses get only a share of the uplink (journal/decisions/network/full-links.md).
 const (
 	// These are the uplink's time per second for all peers, and the reserve for those that ask for little.
 	uplinkSharedTime  = 250 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 )
 
 // A choice among the anchor's descendants costs time in proportion to their number, which grows throughout a stall.
-// These limits keep that cost a small share of the elapsed time. See journal/bug-short-slots-never-resume.md.
+// These limits keep that cost a small share of the elapsed time. See journal/bugs/short-slots-never-resume.md.
 const (
 	// smallBacklogBlockCount is the number of descendants up to which no limit applies.
 	smallBacklogBlockCount = 512

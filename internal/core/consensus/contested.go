@@ -13,7 +13,7 @@ import (
 // A producer imports blocks on the budgets of many peers, but the other nodes import its block on its budget
 // alone. So a block is contested if another node may have to charge a budget for it, and an own block adds
 // to the past of its anchor at most one of them for each third producer, within these bounds.
-// The excess is left for a later block (journal/asymmetric-state.md).
+// The excess is left for a later block (journal/decisions/consensus/asymmetric-state.md).
 const (
 	minCitedContestedCount = 4
 	maxCitedContestedCount = 32

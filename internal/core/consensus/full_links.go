@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// journal/full-links.md has the measurements behind these values.
+// journal/decisions/network/full-links.md has the measurements behind these values.
 const (
 	// Distance and a retransmission delay most blocks by less than regularDelayFactor times the network's Δ. On a slow network,
 	// twice that still counts as regular: an attack under packet loss there needs the prompt repeats that a link delay suppresses.

@@ -11,7 +11,7 @@ const (
 // indexSet is a persistent bitset of block indexes: a copy can be extended without changing the original.
 // The highest indexes are inline in tail, where nearly all queries end. Lower ones are in a radix trie whose
 // nodes are immutable and shared between copies, so a copy costs the same at every history length.
-// See journal/reachability.md.
+// See journal/decisions/consensus/reachability.md.
 type indexSet struct {
 	tailStart uint64 // A multiple of leafBitCount. The trie holds only lower indexes.
 	tail      [2 * leafWordCount]uint64

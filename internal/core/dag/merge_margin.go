@@ -9,7 +9,7 @@ import (
 // A block that merges a fork close to the merge root is valid, but once the root has passed that fork, no other
 // chain can merge the block. An honest producer therefore keeps a margin above the root. The margin shrinks with
 // each producer that has cited the fork, so whatever one honest producer merges, the next can merge too
-// (journal/merge-margin.md). It is no rule of validity.
+// (journal/decisions/consensus/merge-margin.md). It is no rule of validity.
 const (
 	// mergeMarginDivisor gives the margin for a single producer's fork, as a part of the merge depth.
 	mergeMarginDivisor = 4

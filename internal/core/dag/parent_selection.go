@@ -20,7 +20,7 @@ const (
 )
 
 // A slice takes about as long to execute as two slots at peak load. Every node executes
-// each competing chain block with its slice, so larger ones delay votes by seconds (journal/cluster-runs.md).
+// each competing chain block with its slice, so larger ones delay votes by seconds (journal/measurements/cluster-runs.md).
 const (
 	maxSliceOperations = 3000
 	maxSliceBytes      = 2 << 20

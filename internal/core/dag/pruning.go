@@ -7,7 +7,7 @@ import (
 
 // retainedMergeDepthCount is the distance that validation can reach below the final block: one merge depth to
 // the selected parent of a block that is not abandoned, one to that block's mergeset, and one to the parents of
-// the mergeset and the blues in its anticone. See journal/merge-depth-and-pruning.md.
+// the mergeset and the blues in its anticone. See journal/decisions/consensus/merge-depth-and-pruning.md.
 const retainedMergeDepthCount = 3
 
 // GetRetentionSlot returns the lowest slot whose blocks are needed once the block in finalSlot is final.

@@ -8,7 +8,7 @@ import (
 )
 
 // A block that cites one which other nodes lack misses its round. So signers send their inventories to each producer,
-// which cites only acknowledged blocks. A withheld block then delays only its own transfers (journal/acknowledged-citations.md).
+// which cites only acknowledged blocks. A withheld block then delays only its own transfers (journal/decisions/consensus/acknowledged-citations.md).
 // Each constant whose name ends in Percent is a percentage of Δ.
 const (
 	// A block takes up to acknowledgmentDelayPercent to be acknowledged. Unless finality is overdue, younger blocks and those

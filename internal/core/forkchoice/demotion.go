@@ -12,7 +12,7 @@ import (
 
 // Coordination bounds the delay that withheld blocks cause, but is slow. So a node demotes the producers whose blocks
 // repeatedly reach a quorum late, and then rarely needs to coordinate. It decides that alone, from what it receives anyway.
-// Finality never depends on it: a demotion lapses, and any block can get a vote while finality is overdue (journal/acknowledged-citations.md).
+// Finality never depends on it: a demotion lapses, and any block can get a vote while finality is overdue (journal/decisions/consensus/acknowledged-citations.md).
 const (
 	// A block is late at a signer that lacks it lateBlockPercent of Δ after its production.
 	lateBlockPercent = 250

@@ -14,7 +14,7 @@ import (
 var ErrOutdatedUpdate = errors.New("the member's nodes or keys have changed since the block that the update cites")
 
 // MemberTimes holds the ledger times of the last changes of one member in protocol version 4. A field is 0 without such a
-// change. Execution compares each with the block that a batch cites. See journal/fences.md.
+// change. Execution compares each with the block that a batch cites. See journal/decisions/security/fences.md.
 type MemberTimes struct {
 	member protocol.MemberIndex
 	// ChangedAtMs is the time of the last change of the member's keys, addresses or set of nodes.

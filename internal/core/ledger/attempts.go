@@ -8,7 +8,7 @@ import (
 
 // In protocol versions 2 and 3, the entries of an ID and its expiry markers form a chain: each names the previous
 // one, and only a marker or a retriable rejection can have a successor. So a marker cancels every attempt that was
-// signed without knowledge of it. See journal/attempt-chain.md. From version 4 on, nothing follows an entry or a marker.
+// signed without knowledge of it. See journal/decisions/payments/attempt-chain.md. From version 4 on, nothing follows an entry or a marker.
 
 // IDHistory is what the duplicate window holds about one ID.
 type IDHistory struct {

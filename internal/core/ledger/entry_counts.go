@@ -7,7 +7,7 @@ import (
 )
 
 // From protocol version 4 on, the state counts each member's entries, so that a node which fetches only its own can tell
-// that it has them all. See journal/entry-counts.md.
+// that it has them all. See journal/decisions/ledger/entry-counts.md.
 
 // countGroupSize is the number of consecutive members whose counts share a record, because a busy chain block changes most counts.
 const countGroupSize = 32

@@ -3,7 +3,7 @@ package ledger
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // An operation is late if it executes after its expiry. From protocol version 4 on, it then gets an entry with
-// protocol.OutcomeExpiredEntry. See journal/expiry-as-outcome.md.
+// protocol.OutcomeExpiredEntry. See journal/decisions/payments/expiry-as-outcome.md.
 
 // GetLateDeadlineMs returns the last ledger time at which a late operation of a batch that cites reference gets an entry.
 // An entry from up to half the duplicate window before reference is then still in the window, so a replay is a duplicate.
@@ -12,7 +12,7 @@ func GetLateDeadlineMs(network *protocol.Network, reference protocol.Reference) 
 }
 
 // IsDatedAhead reports whether the time of a dated ID keeps its operation from getting a position, in a batch whose expiries
-// are at most maxExpiryMs. See journal/dated-ids.md.
+// are at most maxExpiryMs. See journal/decisions/payments/dated-ids.md.
 func IsDatedAhead(id protocol.OperationID, maxExpiryMs int64) bool {
 	timeMs, isDated := protocol.GetIDTimeMs(id)
 	return isDated && timeMs > maxExpiryMs

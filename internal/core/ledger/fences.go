@@ -5,7 +5,7 @@ import (
 )
 
 // A fence ends the credentials of a revoked API token, and a cutoff everything that a member signed before a suspension or the
-// loss of its payment key. Both need protocol version 4. See journal/fences.md.
+// loss of its payment key. Both need protocol version 4. See journal/decisions/security/fences.md.
 
 // MaxFencesPerMember bounds the token names with a fence. A further name evicts the one with the oldest fence. It equals the
 // number of tokens that a member's nodes can create, plus protocol.UnattributedCredential, so those nodes never cause an eviction.

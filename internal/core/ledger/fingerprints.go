@@ -7,7 +7,7 @@ import (
 )
 
 // A member's node searches its history for equal payments through protocol.Fingerprint.CheckedSlot. Execution covers the
-// later slots, for which the keyed state retains the recent fingerprints (journal/fingerprints.md).
+// later slots, for which the keyed state retains the recent fingerprints (journal/decisions/payments/fingerprints.md).
 
 // maxFingerprintCount bounds the retained fingerprints of all members. On overflow the oldest chain blocks lose theirs, and
 // an operation that was checked before those gets protocol.OutcomeOutdatedFingerprint. Only tests change it.

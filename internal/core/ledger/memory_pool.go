@@ -8,7 +8,7 @@ import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 type memoryPool struct {
 	table         Table // Member -> used bytes.
 	capacityBytes int64
-	// Each member leaves freeShareDivisor times its own use free. See journal/ledger-quotas.md.
+	// Each member leaves freeShareDivisor times its own use free. See journal/decisions/ledger/ledger-quotas.md.
 	freeShareDivisor int64
 }
 

@@ -34,7 +34,7 @@ func (b bucket) getLocation() location { return location{b.height, b.index} }
 
 // overlay maps each key that the uncommitted blocks of the current branch wrote to its latest write.
 // It is a linear-probing hash table that stores no keys, so that it fits the processor's cache and
-// a revert neither hashes nor compares one (journal/tentative-execution.md).
+// a revert neither hashes nor compares one (journal/decisions/ledger/tentative-execution.md).
 type overlay struct {
 	buckets []bucket // The length is a power of two, and at least twice count.
 	count   int

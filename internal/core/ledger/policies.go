@@ -8,7 +8,7 @@ import (
 )
 
 // policyFilter is an immutable Bloom filter of the accounts that ever had a policy. It spares most plain
-// transfers the look-up, and affects no result (journal/keyed-state.md). Nil is empty.
+// transfers the look-up, and affects no result (journal/decisions/ledger/keyed-state.md). Nil is empty.
 type policyFilter [1024]uint64
 
 var policyFilterSeed = maphash.MakeSeed()

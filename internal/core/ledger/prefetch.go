@@ -3,7 +3,7 @@ package ledger
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // PrefetchWindowSize is the number of operations whose cache misses overlap. Their cache lines and TLB
-// entries must stay cached until they are used (journal/node-cost.md).
+// entries must stay cached until they are used (journal/measurements/node-cost.md).
 const PrefetchWindowSize = 32
 
 // Prefetcher is a FinalState whose look-ups are faster if it learns of them in advance.

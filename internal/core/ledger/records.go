@@ -57,7 +57,7 @@ type recordTree = btree.Map[string, string]
 
 // Records is the keyed state of protocol version 2: ordered tables of nonempty values. It is immutable and
 // shares its unchanged tree nodes with the records of other blocks, so a reorganization, a snapshot and a
-// query each need only a Summary (journal/keyed-state.md). Nil has no records.
+// query each need only a Summary (journal/decisions/ledger/keyed-state.md). Nil has no records.
 type Records struct {
 	trees        [tableCount]recordTree
 	policyFilter *policyFilter

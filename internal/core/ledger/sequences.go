@@ -9,7 +9,7 @@ import (
 )
 
 // The batches of a protocol.Sequence execute in the order of their indexes, whatever the order of their blocks. An early
-// batch waits in the keyed state, and executes at the end of the chain block that makes it due. See journal/sequences.md.
+// batch waits in the keyed state, and executes at the end of the chain block that makes it due. See journal/decisions/submission/sequences.md.
 
 const (
 	// sequenceLifetimeMs is how long a sequence exists without progress, and the greatest age of the reference of a batch

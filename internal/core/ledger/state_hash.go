@@ -25,7 +25,7 @@ func completeCheckpoint(parent *Summary, diff *Diff) {
 }
 
 // hashWrites extends parentHash by every value that diff writes. Its cost is proportional to the diff and not
-// to the state, so no vote waits for it (journal/state-commitment.md).
+// to the state, so no vote waits for it (journal/decisions/ledger/state-commitment.md).
 func hashWrites(parentHash protocol.Hash, diff *Diff) protocol.Hash {
 	hasher := sha256.New()
 	buffer := codec.AppendUint(parentHash.AppendTo(make([]byte, 0, 2*hashBufferSizeBytes)), len(diff.Accounts))

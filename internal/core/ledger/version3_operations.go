@@ -3,7 +3,7 @@ package ledger
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // An operation that was admitted in protocol version 3 can execute for one maximum lifetime after the activation of version 4.
-// It has no fingerprint, even if it is a file's row. See journal/operations-across-the-activation.md.
+// It has no fingerprint, even if it is a file's row. See journal/decisions/payments/operations-across-the-activation.md.
 
 // findActivationSlot returns the last slot of protocol version 3, or 0 unless the ledger has changed from that version to version 4.
 func (s *Summary) findActivationSlot(network *protocol.Network) protocol.Slot {

@@ -7,7 +7,7 @@ import (
 )
 
 // A file's row that was signed before protocol version 4 has no fingerprint, and can execute for one maximum lifetime
-// after the activation. Execution compares such a transfer by its public fields (journal/bug-row-pending-at-activation.md).
+// after the activation. Execution compares such a transfer by its public fields (journal/bugs/row-pending-at-activation.md).
 
 // The first byte of a digest of public fields. Both differ from those of protocol.GetReturnDigest and outdatedKeyDigest.
 const (

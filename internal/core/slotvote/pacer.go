@@ -6,7 +6,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// Times are multiples of Δ, the bound on the one-way delay. journal/slot-votes.md has their measurements.
+// Times are multiples of Δ, the bound on the one-way delay. journal/decisions/consensus/slot-votes.md has their measurements.
 const (
 	// switchDelayFactor lets the last vote be notarized and finalized before a conflicting one prevents that.
 	switchDelayFactor = 2

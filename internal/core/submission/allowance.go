@@ -9,7 +9,7 @@ import (
 )
 
 // The network's backlog is the cost that is admitted and not final. Its window is what the network finalizes in the
-// base latency, queueTime and pacingTime. journal/admission-window.md has the reasons for these values.
+// base latency, queueTime and pacingTime. journal/decisions/submission/admission-window.md has the reasons for these values.
 const (
 	// queueTime is how much longer than the base latency an operation waits in a lasting overload.
 	queueTime = 1300 * time.Millisecond

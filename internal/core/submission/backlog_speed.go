@@ -13,7 +13,7 @@ const (
 
 // GetBacklogSpeed returns how many seconds of a stall's backlog a node sends per second, if its last checkpoint is
 // finalityLag older than Allowance.DistanceDelay. All members together thus add a small multiple of their earlier load, whatever their number and
-// sizes, and less when any resource is short (journal/split-backlog.md).
+// sizes, and less when any resource is short (journal/decisions/network/split-backlog.md).
 func GetBacklogSpeed(finalityLag time.Duration) float64 {
 	return backlogWindow.Seconds() / max(finalityLag, backlogWindow/maxBacklogSpeed).Seconds()
 }

@@ -11,7 +11,7 @@ import (
 // SaturatedQueueDelayMs is the queue delay from which a block says that the links can carry no more.
 const SaturatedQueueDelayMs = 400
 
-// journal/full-links.md has the measurements behind these values.
+// journal/decisions/network/full-links.md has the measurements behind these values.
 const (
 	// Blocks may take payloadLinkShare of a link. Parity shards, packet headers, votes and repairs need the rest.
 	payloadLinkShare = 0.45

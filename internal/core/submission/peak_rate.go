@@ -8,7 +8,7 @@ import (
 )
 
 // The peak rate limits how fast a member spends its quotas, whose buckets hold minutes of the whole
-// network's capacity. See journal/peak-rate.md.
+// network's capacity. See journal/decisions/submission/peak-rate.md.
 const (
 	// MinPeakCostBytes is the least that an operation is charged, so one bucket limits both bytes and operations.
 	MinPeakCostBytes = 512

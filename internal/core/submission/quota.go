@@ -10,7 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// The byte quota of protocol version 2. Each producer applies it alone. See journal/byte-quota.md.
+// The byte quota of protocol version 2. Each producer applies it alone. See journal/decisions/submission/byte-quota.md.
 const (
 	quotaBurstBytes = 64 << 20
 	// quotaBytesPerOperation converts a member's quota rate to its refill, which the producers share.

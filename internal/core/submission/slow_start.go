@@ -9,7 +9,7 @@ import (
 
 // A connection that has carried little needs several round trips for a large batch, and its producer's connections need as
 // many for the block. A resend meets the same delays. So the router starts a file with small messages, with which the windows
-// of both hops grow together, and allows for the rest of the delay (journal/bug-first-file-stalls-real-tcp.md).
+// of both hops grow together, and allows for the rest of the delay (journal/bugs/first-file-stalls-real-tcp.md).
 const (
 	// maxSlowStartDelay is what a new message may wait for the windows to most producers.
 	maxSlowStartDelay = 700 * time.Millisecond

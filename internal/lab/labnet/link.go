@@ -46,7 +46,7 @@ func (l *link) getOutageEnd(instant time.Time) time.Time {
 
 // DrawLossRoundTripCount returns the round trips that packet loss adds to one write. A lost segment costs one, for the
 // fast retransmission. The last segment costs two, because only a tail loss probe reveals its loss. No
-// retransmission is lost and no window limits the write, so real TCP is slower (journal/bug-crashed-third-with-real-loss.md).
+// retransmission is lost and no window limits the write, so real TCP is slower (journal/bugs/crashed-third-with-real-loss.md).
 // drawRatio returns a uniform value in [0, 1).
 func DrawLossRoundTripCount(lossRatio float64, sizeBytes int, drawRatio func() float64) int {
 	switch {

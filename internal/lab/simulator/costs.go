@@ -2,7 +2,7 @@ package simulator
 
 import "time"
 
-// The costs of a node's work. journal/simulator-costs.md names their sources.
+// The costs of a node's work. journal/decisions/lab/simulator-costs.md names their sources.
 const (
 	// On the uplink.
 	sendTimePerMessage = 65 * time.Microsecond

@@ -11,7 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// parameterVariant is one row of journal/parameters.md. A k of 0 is the default, or the honest anticone size.
+// parameterVariant is one row of journal/decisions/consensus/parameters.md. A k of 0 is the default, or the honest anticone size.
 type parameterVariant struct{ slotMs, producersPerSlot, k int }
 
 var parameterVariants = []parameterVariant{

@@ -1,5 +1,5 @@
 // Package sshagent signs with an Ed25519 key that an SSH agent holds, usually in a PKCS #11 module.
-// See journal/external-signer.md.
+// See journal/decisions/security/external-signer.md.
 package sshagent
 
 import (

@@ -17,7 +17,7 @@ const (
 
 // plainDecoder decodes what Element.appendJSON writes for ordinary elements: no white space, ASCII names, no
 // namespaced attributes, and adjacent repeats. It is faster than the JSON library, to which it leaves all other
-// input, and so every error. See journal/file-speed.md.
+// input, and so every error. See journal/measurements/file-speed.md.
 type plainDecoder struct {
 	remainder string
 	// All elements share two allocations.

@@ -16,7 +16,7 @@ const (
 
 // plainXMLReader reads the content of an ordinary transaction: elements with ASCII names and the transaction's prefix,
 // whose only attribute is Ccy, and no comment, reference or CDATA section. It is faster than encoding/xml,
-// to which it leaves all other content, and so every error. See journal/file-speed.md.
+// to which it leaves all other content, and so every error. See journal/measurements/file-speed.md.
 type plainXMLReader struct {
 	remainder string
 	prefix    string // With its colon.

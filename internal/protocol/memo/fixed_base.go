@@ -10,7 +10,7 @@ import (
 )
 
 // singleUseKey is the ephemeral X25519 key of one verifiable envelope. It multiplies only points that rarely change, so
-// constant-time table look-ups replace the Montgomery ladder, with equal results. See journal/own-transfer-cost.md.
+// constant-time table look-ups replace the Montgomery ladder, with equal results. See journal/measurements/own-transfer-cost.md.
 type singleUseKey struct {
 	seed    Key
 	clamped scalar.Scalar // Not reduced, so that it clears a point's component of small order as X25519 does.

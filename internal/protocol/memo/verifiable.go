@@ -21,7 +21,7 @@ import (
 const creditorPartSizeBytes = 2 * len(Key{})
 
 // A verifiable envelope takes 20 times as long to seal as another, which would saturate a core at 30,000 memos per
-// second. A sender uses the other formats beyond these limits. See journal/bug-receipt-proves-unreadable-memo.md.
+// second. A sender uses the other formats beyond these limits. See journal/bugs/receipt-proves-unreadable-memo.md.
 const (
 	maxVerifiableRatePerSecond = 500
 	maxVerifiableBurstCount    = 1000

@@ -1,5 +1,5 @@
 // Package protobuf encodes the API's own structs as Protocol Buffers, so that JSON and protobuf share one set of types.
-// The tag proto holds a field's number, and the tag json its name. See journal/protobuf.md.
+// The tag proto holds a field's number, and the tag json its name. See journal/decisions/api/protobuf.md.
 package protobuf
 
 import (

@@ -3,7 +3,7 @@ package archive
 import "time"
 
 // Most downloads are copies that only history.archive = "all" asks for. With 400 members they are half of all traffic, so they wait
-// while payments are slow (journal/plain-members-at-scale.md). A keeper's share never waits.
+// while payments are slow (journal/measurements/plain-members-at-scale.md). A keeper's share never waits.
 const (
 	// maxConsensusQueueDelay is the wait of messages for this node above which it counts as short of CPU time or bandwidth.
 	maxConsensusQueueDelay = 150 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 )
 
 // One page in flight can fill a slow link, and the round trip, which is a minimum of several probes, does not show that. So the download
-// follows the measured rate of the uplink, which stands in for that of the downlink (journal/subscribers.md).
+// follows the measured rate of the uplink, which stands in for that of the downlink (journal/decisions/network/subscribers.md).
 const (
 	// The download takes half of what the link has beyond liveBytesPerSecond, and at least 1/minShareDivisor of the link.
 	liveBytesPerSecond = 2_500_000

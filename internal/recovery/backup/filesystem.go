@@ -1,7 +1,7 @@
 // Package backup copies the data directory of a running node, and restores such a copy.
 //
 // A backup is the directory as SIGKILL would have left it at one instant. Every store recovers from
-// that state, so this package knows nothing about their files. journal/backup.md has the reasons.
+// that state, so this package knows nothing about their files. journal/decisions/storage/backup.md has the reasons.
 package backup
 
 import (

@@ -158,7 +158,7 @@ func TestWrongClockDoesNotStopDissemination(t *testing.T) {
 	})
 }
 
-// TestMeasureDissemination prints the table of journal/broadcast.md. Delays are virtual time.
+// TestMeasureDissemination prints the table of journal/decisions/network/broadcast.md. Delays are virtual time.
 func TestMeasureDissemination(t *testing.T) {
 	if *measuredBlockCount == 0 {
 		t.Skip("run with -measure BLOCK_COUNT")

@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// The coding parameters. journal/broadcast.md derives them.
+// The coding parameters. journal/decisions/network/broadcast.md derives them.
 const (
 	// Up to these sizes of the block or the region, the producer sends the whole block to each member.
 	maxDirectSizeBytes   = 16 << 10

@@ -9,7 +9,7 @@ import (
 
 // A cutoff is a suspension of the member, or the revocation or voted replacement of its payment key. Execution rejects the batches
 // that cite an earlier block, so an attempt that was admitted before a cutoff must never be signed with a later reference. The
-// machine replaces each such attempt by its cancellation, and the router discards its copies. See journal/fences.md.
+// machine replaces each such attempt by its cancellation, and the router discards its copies. See journal/decisions/security/fences.md.
 
 // getCutoffMs returns the ledger time of the last cutoff of the node's member, or 0.
 func (v *ledgerView) getCutoffMs() int64 {

@@ -9,7 +9,7 @@ import (
 )
 
 // isDatedAfterGap reports whether execution would have refused the ID of entries throughout the history that the node lacks.
-// See journal/dated-ids.md.
+// See journal/decisions/payments/dated-ids.md.
 func (c *idClassifier) isDatedAfterGap(entries *idEntries) bool {
 	if entries.IsMissingBeforeVersion4 && (!c.config.TrustsDatedIDs || entries.Key.Member != c.config.Self) {
 		return false

@@ -3,7 +3,7 @@ package outbox
 import "github.com/lindqvist-cooperative/ledger/internal/protocol"
 
 // addsLoad reports whether operation is subject to checkLoad. The decision of an open reservation is not: every
-// reservation ends in one entry, so refusing the decision only replaces it with a timeout. See journal/acceptance-cost.md.
+// reservation ends in one entry, so refusing the decision only replaces it with a timeout. See journal/measurements/acceptance-cost.md.
 func (v *ledgerView) addsLoad(operation protocol.Operation) bool {
 	if !operation.Kind.IsDecision() {
 		return !operation.Kind.RevokesToken()

@@ -10,7 +10,7 @@ import (
 )
 
 // An attempt is expired once the ledger says so. The node therefore sends a passed attempt once more, and execution
-// gives it its entry. Protocol version 3 needs an expiry marker instead. See journal/expiry-as-outcome.md.
+// gives it its entry. Protocol version 3 needs an expiry marker instead. See journal/decisions/payments/expiry-as-outcome.md.
 
 // expiryRequestIntervalMs is the ledger time after which a passed attempt without an entry is checked and sent again.
 const expiryRequestIntervalMs = 30_000

@@ -1,6 +1,6 @@
 package outbox
 
-// An ID is unknown, then pending, and then has one outcome forever. See journal/one-outcome-per-id.md.
+// An ID is unknown, then pending, and then has one outcome forever. See journal/decisions/payments/one-outcome-per-id.md.
 
 // idFacts is what the outbox and the final ledger hold about an ID without an entry.
 type idFacts struct {

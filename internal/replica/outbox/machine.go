@@ -57,10 +57,10 @@ type Settings struct {
 	Peers          protocol.PeerView
 	// IgnoresStalls turns off the refusal while finality is behind, so that a partitioned node accepts
 	// operations up to the size limits. It is off because accepted operations then have no latency
-	// bound; turn it on to test long partitions. See journal/admission-control.md.
+	// bound; turn it on to test long partitions. See journal/decisions/submission/admission-control.md.
 	IgnoresStalls bool
 	// TrustsDatedIDs admits the member's dated IDs although the node lacks its history from before protocol version 4. It is off because an ID
-	// that was paid then, ahead of its time, pays again; turn it on if that history is lost for good. See journal/archive-last-copies.md.
+	// that was paid then, ahead of its time, pays again; turn it on if that history is lost for good. See journal/decisions/storage/archive-last-copies.md.
 	TrustsDatedIDs bool
 	// MinCapacity is that of submission.RouterConfig.
 	MinCapacity float64

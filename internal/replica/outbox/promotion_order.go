@@ -12,7 +12,7 @@ import (
 )
 
 // An update names a node by its role, and a promotion exchanges two roles. The ledger applies updates in any order,
-// so a second promotion reverts the first. See journal/bug-repeated-promotion-demotes-node.md.
+// so a second promotion reverts the first. See journal/bugs/repeated-promotion-demotes-node.md.
 
 // decodeUpdate returns the zero Update unless operation is a valid update action.
 func decodeUpdate(operation *protocol.Operation) governance.Update {

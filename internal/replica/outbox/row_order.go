@@ -17,7 +17,7 @@ var ErrUnknownPrecedingID = errors.New("the operation that the request must foll
 	"wait for the outcomes of the earlier requests, and then omit after")
 
 // orderedRequest holds the rows of a request until they can leave in a way that preserves their order. Nothing about
-// it is logged: after a restart, the whole log is one request. See journal/sequences.md.
+// it is logged: after a restart, the whole log is one request. See journal/decisions/submission/sequences.md.
 type orderedRequest struct {
 	// rows are in their stated order. One with another record.holder was admitted earlier, and the later rows follow it.
 	rows     []*record

@@ -8,7 +8,7 @@ import (
 )
 
 // A row can follow a pending row of another request without waiting for its outcome only if both are in one sequence.
-// So while requests repeat each other's pending rows, they share one. See journal/shared-sequence.md.
+// So while requests repeat each other's pending rows, they share one. See journal/decisions/submission/shared-sequence.md.
 const (
 	// sharingDuration is how long requests share a sequence after the last such repeat.
 	sharingDuration = 5 * time.Second

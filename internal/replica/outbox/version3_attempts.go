@@ -9,7 +9,7 @@ import (
 )
 
 // Execution recognizes a file's row of protocol version 3 by a batch that cites a block of that version. So the router cites no later
-// block while such a row may be pending, and a client's batch gets a later one. See journal/operations-across-the-activation.md.
+// block while such a row may be pending, and a client's batch gets a later one. See journal/decisions/payments/operations-across-the-activation.md.
 
 // MarkAsVersion3 applies SubmitOptions.MayPredateVersion4 to s, before the first PrepareRows. The operations are then admitted as
 // in version 3, even if the activation precedes that.

@@ -6,7 +6,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// On full links every node misses blocks, and unlimited repairs would delay the next blocks further (journal/shard-repair.md).
+// On full links every node misses blocks, and unlimited repairs would delay the next blocks further (journal/decisions/network/shard-repair.md).
 const (
 	// The peers have equal claims on 1 / uplinkDivisor of the uplink's time, and share as much again in the order of their requests.
 	uplinkDivisor = 6

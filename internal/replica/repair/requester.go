@@ -16,7 +16,7 @@ import (
 const maxStoredBytes = 256 << 20
 
 // A repair is needless if its block arrives by another path first. Its shards then only delay the next blocks, which causes further
-// repairs. So a node has one needless repair per needlessRepairCost, after a burst of needlessRepairBurst (journal/plain-members-at-scale.md).
+// repairs. So a node has one needless repair per needlessRepairCost, after a burst of needlessRepairBurst (journal/measurements/plain-members-at-scale.md).
 const (
 	needlessRepairCost    = time.Second
 	needlessRepairBurst   = 4 * needlessRepairCost

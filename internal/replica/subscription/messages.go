@@ -2,7 +2,7 @@
 //
 // Such a node, a subscriber, gets both from one holder, its source, and each block with only its member's memos. Two other
 // holders send it notices, which reveal a source that omits or delays them. Subscriptions affect speed only: consensus pulls
-// whatever it needs and lacks. docs/consensus.md has an overview, and journal/subscribers.md its measurements.
+// whatever it needs and lacks. docs/consensus.md has an overview, and journal/decisions/network/subscribers.md its measurements.
 package subscription
 
 import (

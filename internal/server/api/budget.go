@@ -48,7 +48,7 @@ const (
 	rootBodyMemoryLimitBytes = 176 << 20
 )
 
-// budget bounds what all clients together can take from consensus and storage (journal/api-budget.md).
+// budget bounds what all clients together can take from consensus and storage (journal/decisions/api/api-budget.md).
 type budget struct {
 	httpServer    *httpserver.Server
 	requestCounts [classHealth]atomic.Int64

@@ -28,7 +28,7 @@ const (
 	// tentativePollInterval is how often a stream with tentative events reads the unfinalized chain.
 	tentativePollInterval = 100 * time.Millisecond
 	// A write waits for the goroutines of its connection, which took 130 ms beside thousands of requests on a busy CPU. So a stream
-	// that is behind puts up to maxWriteStepCount steps in one write (journal/plain-members-at-scale.md). maxLargeWriteCount
+	// that is behind puts up to maxWriteStepCount steps in one write (journal/measurements/plain-members-at-scale.md). maxLargeWriteCount
 	// bounds the memory of such writes. Beyond it, a write has one step.
 	maxWriteStepCount  = 8
 	maxLargeWriteCount = 16

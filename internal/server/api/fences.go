@@ -48,7 +48,7 @@ func mayHoldUncheckedRows(request *http.Request) bool {
 }
 
 // attributeOperations gives operations the credential of the request's token. With mayPredateVersion4, that has the form of protocol
-// version 3, which an exchange lacks. See journal/operations-across-the-activation.md.
+// version 3, which an exchange lacks. See journal/decisions/payments/operations-across-the-activation.md.
 func (s *revocationService) attributeOperations(request *http.Request, operations []protocol.Operation, mayPredateVersion4 bool) {
 	token := getToken(request)
 	if !mayPredateVersion4 {

@@ -62,7 +62,7 @@ func NewHandler(config Config) *Handler {
 		Name: "lindqvist_api_requests_total", Help: "Requests received, by operation."}, []string{"operation"})
 
 	// huma routes and describes the operations. They bypass its binding and validation, which take
-	// several times as long as the strict decoder (journal/api-cost.md).
+	// several times as long as the strict decoder (journal/decisions/api/api-cost.md).
 	mux := http.NewServeMux()
 	api := humago.New(mux, newOpenAPIConfig())
 	for _, route := range server.listRoutes() {

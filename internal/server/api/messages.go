@@ -21,7 +21,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// messageMemoryFactor is the memory of a message's plan and report per byte of the message (journal/iso20022.md).
+// messageMemoryFactor is the memory of a message's plan and report per byte of the message (journal/decisions/api/iso20022.md).
 const messageMemoryFactor = 6
 
 var xmlContentType = []string{"application/xml"}

@@ -12,7 +12,7 @@ import (
 )
 
 // appendOperationJSON appends the result of json.Marshal. It encodes the fields of an ordinary transfer itself, because
-// reflection takes several times as long (journal/json-codecs.md).
+// reflection takes several times as long (journal/decisions/api/json-codecs.md).
 func appendOperationJSON(buffer []byte, operation *client.Operation) ([]byte, error) {
 	ordinary := client.Operation{
 		Type: operation.Type, ID: operation.ID, Debtor: operation.Debtor, DebitAccount: operation.DebitAccount,

@@ -11,7 +11,7 @@ import (
 )
 
 // mayBeReleasedFileRequest reports whether request has the form in which the file commands of releases 0.1.0 to 0.3.0
-// submit rows. Those commands ask for no duplicate check, so the node adds one. See journal/bug-rollback-pays-file-twice.md.
+// submit rows. Those commands ask for no duplicate check, so the node adds one. See journal/bugs/rollback-pays-file-twice.md.
 // Every such request sets omit_memos. Its other parameters depend on earlier responses, and a proxy can change any header, so only
 // client.ExplicitChecksHeader exempts a request: a proxy that removes it causes one more check, and never one less.
 func mayBeReleasedFileRequest(request *http.Request) bool {

@@ -14,7 +14,7 @@ import (
 var ordinaryFieldNames = [...]string{"id", "debit_account", "creditor", "credit_account", "amount", "currency", "memo", "label", "expires_at"}
 
 // decodeOrdinaryTransfer decodes a valid one-line object of ordinaryFieldNames without escapes, for which reflection
-// takes several times as long (journal/own-transfer-cost.md). It leaves all other data, and so every error, to the JSON library.
+// takes several times as long (journal/measurements/own-transfer-cost.md). It leaves all other data, and so every error, to the JSON library.
 func decodeOrdinaryTransfer(data []byte) (_ client.TransferRequest, isDecoded bool) {
 	data = bytes.TrimSuffix(data, []byte("\n"))
 	if bytes.Count(data, []byte(`"`)) > 4*len(ordinaryFieldNames) || bytes.IndexByte(data, '\\') >= 0 || hasControlCharacter(data) || !utf8.Valid(data) {

@@ -26,7 +26,7 @@ import (
 const (
 	FileName                = "node.toml"
 	DefaultAPIListenAddress = "127.0.0.1:8480"
-	// DefaultUsesDatagrams is the default of peer.datagrams (journal/datagrams.md).
+	// DefaultUsesDatagrams is the default of peer.datagrams (journal/decisions/network/datagrams.md).
 	DefaultUsesDatagrams = true
 )
 

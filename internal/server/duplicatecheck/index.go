@@ -1,7 +1,7 @@
 // Package duplicatecheck finds the earlier payments that a row of a payment file, or a return, would repeat under another ID.
 //
 // It searches the member's history through one checkpoint, and names that checkpoint in the operation's
-// protocol.Fingerprint. Execution covers the later entries. journal/fingerprints.md has the reasons.
+// protocol.Fingerprint. Execution covers the later entries. journal/decisions/payments/fingerprints.md has the reasons.
 package duplicatecheck
 
 import (

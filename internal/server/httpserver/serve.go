@@ -30,7 +30,7 @@ const (
 	// writeTimeout limits how long a client may leave a part of a response unread.
 	writeTimeout = 30 * time.Second
 	// maxHTTP2StreamCount makes a client spread its waiting requests over connections, because
-	// net/http scans a connection's open streams for every frame that it writes (journal/api-cost.md).
+	// net/http scans a connection's open streams for every frame that it writes (journal/decisions/api/api-cost.md).
 	maxHTTP2StreamCount = 250
 	// maxHTTP2FrameSizeBytes bounds the read buffer that each connection keeps.
 	maxHTTP2FrameSizeBytes = 16 << 10

@@ -16,7 +16,7 @@ import (
 )
 
 // A member's nodes send each other the age of their latest checkpoint. A node lags, and fails /readyz, if its own is
-// older than that of another one that can pay. A stall ages all checkpoints alike (journal/readiness.md).
+// older than that of another one that can pay. A stall ages all checkpoints alike (journal/decisions/submission/readiness.md).
 const (
 	typeAgeReport     = signerhealth.TypeReport + 1
 	ageReportInterval = 250 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 )
 
 // A removed member's node may read the ledger up to its removal, because it needs the outcomes of its
-// last payments and credits. It can do nothing else. See journal/id-life-cycle.md.
+// last payments and credits. It can do nothing else. See journal/decisions/payments/id-life-cycle.md.
 
 // handleRemovedMemberFrame drops every frame other than a catch-up request, or the handoff of a node of this member.
 func (n *node) handleRemovedMemberFrame(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {

@@ -13,7 +13,7 @@ import (
 )
 
 // The other node acknowledges a retry as soon as this one confirms its announcement, so a confirmed announcement must
-// survive a restart. See journal/bug-restarted-node-forgets-retry.md.
+// survive a restart. See journal/bugs/restarted-node-forgets-retry.md.
 
 // announcementDeletionIntervalMs is the ledger time between two range deletions, each of which slows the reads.
 const announcementDeletionIntervalMs = 60_000

@@ -17,7 +17,7 @@ import (
 
 // The router and the machine never wait for an external signer. They handle its batches without signatures, and the service
 // requests each signature when the batch first leaves. A failure is then a lost message, which the router resends.
-// See journal/external-signer.md.
+// See journal/decisions/security/external-signer.md.
 
 // maxQueuedUnsignedCount bounds the messages that wait for signatures. On overflow the message is dropped.
 const maxQueuedUnsignedCount = 256

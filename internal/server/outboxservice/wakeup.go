@@ -16,7 +16,7 @@ const (
 )
 
 // runWakeups wakes the requests that commits have resolved, in groups, so that votes and blocks do not queue behind
-// hundreds of responses. No commit waits for it. See journal/request-wakeups.md.
+// hundreds of responses. No commit waits for it. See journal/decisions/api/request-wakeups.md.
 func (s *Service) runWakeups() error {
 	for {
 		select {

@@ -1,5 +1,5 @@
 // Package signerhealth tells every node which signers have failed. A certificate cannot, because it holds only the
-// fastest quorum, and only signers are connected to all signers. See journal/payment-monitoring.md.
+// fastest quorum, and only signers are connected to all signers. See journal/decisions/monitoring/payment-monitoring.md.
 package signerhealth
 
 import (

@@ -9,7 +9,7 @@ import (
 )
 
 // A node that is behind takes no new token or approval, because their sender may have been removed as compromised. It
-// keeps them in memory until its ledger is current. See journal/bug-catch-up-trusts-removed-secondary.md.
+// keeps them in memory until its ledger is current. See journal/bugs/catch-up-trusts-removed-secondary.md.
 
 // ErrDeferred means that another node of the member may hold a token or an approval that this one has not taken yet.
 var ErrDeferred = errors.New("this node takes new tokens and approvals from its member's other nodes only once its ledger is current")

@@ -9,7 +9,7 @@ import (
 )
 
 // hashExpiringSecret differs from hashSecret so that release 0.3.0, which drops the expiry from a replicated
-// token, cannot authenticate that token. See journal/token-expiry.md.
+// token, cannot authenticate that token. See journal/decisions/security/token-expiry.md.
 func hashExpiringSecret(secret string) protocol.Hash { return sha512.Sum512_256([]byte(secret)) }
 
 // getDurationUntil uses the later of the node's time and the ledger's, so that a clock that is set back revives no token.

@@ -13,7 +13,7 @@ import (
 
 // A member's nodes can lose contact with each other while both can pay, and a tokens directory can be restored from an
 // old copy. So a revocation is also on the ledger, which a node must follow in order to pay. One entry names the token.
-// Another names only its name, and so also ends tokens that the revoking node does not know. See journal/token-revocation.md.
+// Another names only its name, and so also ends tokens that the revoking node does not know. See journal/decisions/security/token-revocation.md.
 
 // ErrRevocationUnknown means that the node lacks a part of the ledger that may have a token's revocation.
 var ErrRevocationUnknown = errors.New("the node lacks history that may have the token's revocation")

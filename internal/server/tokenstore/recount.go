@@ -8,7 +8,7 @@ import (
 )
 
 // The credential of a payment that counts against a daily limit names the day and the node of that charge. So the final ledger
-// shows which charges to refund, and is a lower bound of each sum even if the usage file is outdated. See journal/token-limits.md.
+// shows which charges to refund, and is a lower bound of each sum even if the usage file is outdated. See journal/decisions/security/token-limits.md.
 
 // The protocol.Credential.NodeData of a charge is the day, followed by the start of the node's identity key.
 const (

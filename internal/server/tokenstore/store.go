@@ -1,6 +1,6 @@
 // Package tokenstore holds a member's named API tokens, their daily sums and their approvals. Its files
 // are outside the data directory, so neither a lost disk nor a restored backup changes them.
-// journal/token-limits.md has the reasons for the design.
+// journal/decisions/security/token-limits.md has the reasons for the design.
 package tokenstore
 
 import (

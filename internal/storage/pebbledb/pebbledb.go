@@ -1,6 +1,6 @@
 // Package pebbledb is the only place where a node opens Pebble. It adds what Pebble lacks: a failed
 // write is an error instead of a panic or an endless retry, and a damaged manifest is reported
-// instead of dropping tables. journal/disk-errors.md has the details.
+// instead of dropping tables. journal/decisions/storage/disk-errors.md has the details.
 package pebbledb
 
 import (

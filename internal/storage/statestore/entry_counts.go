@@ -8,7 +8,7 @@ import (
 )
 
 // From protocol version 4 on, the state counts the member's entries. So the store knows how many of them its gaps have, and
-// needs no other member's entry to close them. See journal/own-history-recovery.md.
+// needs no other member's entry to close them. See journal/decisions/storage/own-history-recovery.md.
 
 // countedPageEntryCount bounds the entries that counting holds in memory.
 const countedPageEntryCount = 8192

@@ -11,7 +11,7 @@ import (
 )
 
 // Screening searches the indexes for IDs before a serial stage asks for them, and in parallel. The indexes remember which
-// IDs were absent. It affects no result, and leaves errors to the later look-up. See journal/old-ids.md.
+// IDs were absent. It affects no result, and leaves errors to the later look-up. See journal/decisions/storage/old-ids.md.
 const (
 	// maxScreeningReaderCount is the number of reads that one call keeps in flight.
 	maxScreeningReaderCount = 32

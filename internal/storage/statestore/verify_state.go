@@ -19,7 +19,7 @@ const (
 )
 
 // VerifyContent checks a store of unknown origin, whose epochs the caller has verified. reference has a trusted
-// earlier state, and is moved to the same head. Nothing else may use either. See journal/backup-verification.md.
+// earlier state, and is moved to the same head. Nothing else may use either. See journal/decisions/storage/backup-verification.md.
 func (s *verifier) VerifyContent(ctx context.Context, reference *Store) error {
 	if err := s.replayInto(ctx, reference); err != nil {
 		return err

@@ -1,6 +1,6 @@
 // Package datagram carries unordered messages over UDP, encrypted with keys from a TLS connection. Reed-Solomon parity repairs
 // most losses without a round trip, and a session returns its messages to the caller when its path fails.
-// docs/consensus.md has an overview, and journal/datagrams.md has the measurements.
+// docs/consensus.md has an overview, and journal/decisions/network/datagrams.md has the measurements.
 //
 // A session carries messages only after a full-size probe is acknowledged. Parity follows the loss that a path has while it
 // shows no queue, so congestion adds none. The rate of a path, and of all paths together, falls when packets wait in a long

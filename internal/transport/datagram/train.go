@@ -7,7 +7,7 @@ import (
 )
 
 // A train measures the uplink before a block needs it. Some peers, the witnesses, get a ping before and after a burst of padding
-// for the others. The pings arrive as far apart as the padding took on the uplink (journal/uplink-trains.md).
+// for the others. The pings arrive as far apart as the padding took on the uplink (journal/decisions/network/uplink-trains.md).
 const (
 	// A train should take trainDuration on the link, which fits any usual buffer. Below half of that it gives no rate.
 	trainDuration    = 10 * time.Millisecond

@@ -1,5 +1,5 @@
 // Package ratecontrol finds the rate at which a node can send, from the queueing delay and the loss of its packets. It has
-// no clock, goroutine or randomness: the caller passes a monotonic time. journal/datagram-rate-control.md has the measurements.
+// no clock, goroutine or randomness: the caller passes a monotonic time. journal/decisions/network/datagram-rate-control.md has the measurements.
 package ratecontrol
 
 import (

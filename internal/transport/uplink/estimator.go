@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// journal/full-links.md has the reasons for these values.
+// journal/decisions/network/full-links.md has the reasons for these values.
 const (
 	binDuration = 10 * time.Millisecond
 	// windowBinCount bins give one sample of the rate.

@@ -8,7 +8,7 @@ import (
 // Mode says where a signer sends its votes. Signers with different modes interoperate.
 type Mode uint8
 
-// The modes. journal/vote-dissemination.md has the measurements.
+// The modes. journal/decisions/consensus/vote-dissemination.md has the measurements.
 const (
 	// ModeAutomatic is ModeRegional from MinRegionalSignerCount signers on, and ModeDirect below.
 	ModeAutomatic Mode = iota

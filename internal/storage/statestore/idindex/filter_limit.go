@@ -3,7 +3,7 @@ package idindex
 import "github.com/lindqvist-cooperative/ledger/internal/storage/statestore/bloom"
 
 // DefaultMaxFilterSizeBytes leaves a node with a full duplicate window room for a backlog within 2 GiB
-// (journal/duplicate-index.md).
+// (journal/decisions/storage/duplicate-index.md).
 const DefaultMaxFilterSizeBytes = 768 << 20
 
 // limitFilterMemory shrinks filters until they fit Config.MaxFilterSizeBytes. Look-ups continue meanwhile.

@@ -18,7 +18,7 @@ import (
 var trafficDuration = flag.Duration("traffic-duration", time.Hour, "ledger time of the window benchmarks; 24h fills the window and needs 35 GB in TMPDIR")
 
 // The benchmarks have 8,000 IDs per second of ledger time and a window of 24 hours. They report the peak
-// memory of the process, so run one per process. See journal/duplicate-index.md.
+// memory of the process, so run one per process. See journal/decisions/storage/duplicate-index.md.
 const (
 	hourSlotCount          = 3600 * 8000 / keysPerSlot
 	windowSlotCount        = 24 * hourSlotCount

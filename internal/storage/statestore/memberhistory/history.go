@@ -2,7 +2,7 @@
 // postings and running balances.
 //
 // An append-only log holds the entries in small records. One derived index maps every key (ID,
-// account, status, counterparty, reference) to the records that have it. journal/member-history.md
+// account, status, counterparty, reference) to the records that have it. journal/decisions/storage/member-history.md
 // has the reasons.
 package memberhistory
 

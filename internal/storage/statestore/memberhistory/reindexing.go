@@ -17,7 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 )
 
-// The index keeps its references across a change of the memo keys. See journal/reference-reindexing.md.
+// The index keeps its references across a change of the memo keys. See journal/decisions/storage/reference-reindexing.md.
 
 // reindexingStepRecordCount records have about 2 MiB. StartIndexing takes the first step itself, so a short range causes no refusal.
 const reindexingStepRecordCount = 256

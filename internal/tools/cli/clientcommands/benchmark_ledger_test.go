@@ -54,7 +54,7 @@ func connectTo(endpoint client.Endpoint) *client.Client {
 
 func openBenchmarkLedger(b *testing.B) *benchmarkLedger {
 	if *devnetFlag == "" {
-		b.Skip("-devnet is not set; see journal/remittance-timings.md")
+		b.Skip("-devnet is not set; see journal/measurements/remittance-timings.md")
 	}
 	var manifest devnet.Manifest
 	requireValue(0, json.Unmarshal(requireValue(os.ReadFile(filepath.Join(*devnetFlag, "devnet.json"))), &manifest))

@@ -18,11 +18,11 @@ const (
 	minHeapLimitBytes   = 256 << 20
 	usualHeapLimitBytes = 1200 << 20
 	// offHeapShareDivisor gives a node whose arrays exceed the budget by themselves a heap in proportion to them.
-	// Without it, the collector takes the CPU as soon as requests wait (journal/many-accounts.md).
+	// Without it, the collector takes the CPU as soon as requests wait (journal/decisions/storage/many-accounts.md).
 	offHeapShareDivisor = 3
 	heapLimitInterval   = time.Second
 	// minHeapGrowthBytes is the least allocation between two collections. A node allocates for every
-	// transfer of the network but keeps little (journal/cpu-per-transfer.md).
+	// transfer of the network but keeps little (journal/measurements/cpu-per-transfer.md).
 	minHeapGrowthBytes = 96 << 20
 	minLiveHeapBytes   = 16 << 20
 	// collectionIntervalCount times heapLimitInterval is the time between collections under load.

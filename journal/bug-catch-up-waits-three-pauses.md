@@ -1,5 +1,0 @@
-# catch-up-waits-three-pauses
-
-It shares its cause and its fix with [pause-steps-time-back](bug-pause-steps-time-back.md), whose entry has its finder, how it showed, and its tests.
-
-**Tests of the shared fix.** `TestProbesThatWaitedInASocketMeasureNothing`, `TestPausedHandshakeSetsABoundedRoundTrip`, `TestSamplesWithinTheirErrorBoundCauseNoStep`.

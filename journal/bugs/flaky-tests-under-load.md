@@ -1,0 +1,11 @@
+# Tests that failed now and then on a loaded machine
+
+A model repeated the suite 41 times with more processes than cores. One failure was [a bug of the product](promotion-reports-an-error.md). The others were wrong tests.
+
+| Test | Failures | Cause | Replacement |
+|---|---|---|---|
+| `TestReturnWithoutAReturnIDIsRefusedAfterAReturnOfAnotherNode` | 4 | The outbox applies a commit asynchronously, and the test expected the refusal at once. The retryable 409 that it got is right. | It waits for the 409 to end, and then requires the same refusal. |
+| `TestUnsignedPrunedBackupFillsAGapOnlyIfAssumedUnaltered` | 2 | The node had no gap. Its log showed that it had replayed all 65 blocks while it downloaded the snapshot of height 50, which takes 200 ms on loopback. | `downloadSnapshot` lets the node send only snapshot messages until the download ends. Two other tests had the same premise, and use it too. Before, 3 of 60 runs failed so under load; after, none of 60. |
+| The state store's tests that list files | 1, in a CI run | Pebble deletes obsolete tables in the background, between the listing and the `Stat`. | A file that is gone is skipped. |
+
+A wrong guess for the second: the node had waited out `decisionTimeout`. The failing runs were no slower than the others.

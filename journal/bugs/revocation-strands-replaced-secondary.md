@@ -1,0 +1,10 @@
+# Bug: revocation-strands-replaced-secondary
+
+**Found by** the author (a model) of the fix of [replaced-machine-expires-future-ids](replaced-machine-expires-future-ids.md), whose cost it is.
+
+**Symptom.** A secondary acknowledged a transfer that no other node received. The member revoked its payment key and replaced the node. The transfer stayed `pending` there, and the primary gave 404.
+
+**Cause.** The primary takes no batch of a revoked key from a replaced node. It also refuses a node that first runs again over 7 days after its replacement.
+
+**Open.** Only that machine knows the attempt, and a thief holds every key with which it could prove it. The node can thus accept both or neither. No outcome is false, and a repeat at another node gets one.
+The expected-failure test is `TestKnownIssuesStillShow/revocation-strands-replaced-secondary`.
