@@ -49,7 +49,7 @@ A secondary's promotion, the loss of unsynced writes, 25 nodes at 8,000/s, and t
 The attacks `split-acknowledgments`, `alternating-acknowledgments` and `two-majorities` were written and compile, but never ran.
 They have since become [attacks of the lab](../../internal/lab/byzantine/forged_inventories.go).
 
-They are in [forged-inventories.patch](forged-inventories.patch).
+Commit f7826323 added them to the lab.
 
 ## The same on an idle machine
 
