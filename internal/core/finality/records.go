@@ -77,6 +77,9 @@ func IsCertificateRecord(record []byte) bool {
 	return bytes.HasPrefix(record, startRecord(recordCertificate))
 }
 
+// IsVoteRecord reports whether a vote log record is an own vote.
+func IsVoteRecord(record []byte) bool { return bytes.HasPrefix(record, startRecord(recordVote)) }
+
 // IsNotarizeVoteRecord reports whether a vote log record is a vote that attests to stored blocks.
 func IsNotarizeVoteRecord(record []byte) bool {
 	return bytes.HasPrefix(record, codec.AppendUint(startRecord(recordVote), protocol.VoteNotarize))

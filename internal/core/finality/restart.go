@@ -44,10 +44,14 @@ func (m *Machine) getReplyProgress() (counted []protocol.MemberIndex, requiredCo
 
 // countMissingWitnesses returns the number of further reliable replies that a copied log needs. If more than a third of the
 // signers return to old copies, a quorum of replies can lack every later vote. The reliable signers must therefore
-// intersect every certificate, unless all signers have replied.
+// intersect every certificate, unless all signers have replied. A log that has never held a vote may stand for a lost one,
+// so it needs the quorum that a recovery needs.
 func (m *Machine) countMissingWitnesses() int {
 	if !m.log.isCopy || m.log.trust != trustComplete || len(m.query.replied) == len(m.epoch.Signers)-1 {
 		return 0
+	}
+	if len(m.log.votes) == 0 && m.log.logState == (logState{}) {
+		return max(0, m.epoch.Quorum-len(m.query.reliable))
 	}
 	return max(0, len(m.epoch.Signers)-m.epoch.Quorum+1-len(m.query.reliable))
 }

@@ -90,3 +90,22 @@ func TestMemberThatIsNoSignerConfirmsItsCopiedLog(t *testing.T) {
 	c.waitUntil("a cleared flag", 5*time.Second, func() bool { return !observer.machine.log.isCopy })
 	expectEqual(t, "mode", ModeObserving, observer.machine.GetStatus().Mode)
 }
+
+func TestUnconfirmedEmptyLogNeedsAQuorumOrAllSigners(t *testing.T) {
+	for name, flaggedCount := range map[string]int{"one empty log": 1, "a late founding": 4} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 4, 4)
+			for _, node := range c.nodes[:flaggedCount] {
+				c.flagLogAsCopy(node)
+			}
+			for _, node := range c.nodes[:3] {
+				c.startNode(node)
+			}
+			c.runFor(10 * time.Second)
+			expectEqual(t, "mode with two replies", ModeQuerying, c.nodes[0].machine.GetStatus().Mode)
+			c.startNode(c.nodes[3])
+			c.waitForMode(c.nodes[0], ModeVoting)
+			c.waitForFinality(10 * time.Second)
+		})
+	}
+}

@@ -120,7 +120,7 @@ func (m *Machine) describeMode() (Mode, string) {
 	case m.log.trust == trustRecovering:
 		return ModeRecovering, "the vote log is missing, corrupt or outdated: recovery waits for missing certificates or the next epoch"
 	case !m.isResumed && len(counted) >= requiredCount && m.countMissingWitnesses() > 0:
-		return ModeQuerying, fmt.Sprintf("the vote log is a copy, which may be outdated: the restart query needs replies from every signer, or from %d more "+
+		return ModeQuerying, fmt.Sprintf("the vote log is a copy, has lost its watermark or was created after the ledger's start, so it may be outdated: the restart query needs replies from every signer, or from %d more "+
 			"whose log is neither lost nor a copy; if too few remain, only an operator override resumes voting", m.countMissingWitnesses())
 	case !m.isResumed && len(counted) >= requiredCount:
 		return ModeQuerying, "the restart query has a quorum, and waits briefly for the other connected signers"

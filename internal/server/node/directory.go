@@ -34,6 +34,16 @@ const (
 // Initialize creates the vote log of a member that has never voted. Nothing else creates one: a node
 // that starts without it assumes that it has forgotten votes, and recovers first.
 func Initialize(dataDirectory string) error {
+	return createVoteLog(dataDirectory, finality.GetInitialLog())
+}
+
+// InitializeAfterStart is Initialize for a ledger that may have run, in which the member's key may have voted.
+// The signer does not vote before its peers have confirmed the empty log.
+func InitializeAfterStart(dataDirectory string) error {
+	return createVoteLog(dataDirectory, append(finality.GetInitialLog(), finality.GetCopyRecords()...))
+}
+
+func createVoteLog(dataDirectory string, records [][]byte) error {
 	entries, err := os.ReadDir(dataDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -43,20 +53,17 @@ func Initialize(dataDirectory string) error {
 			return fmt.Errorf("data directory %s is not empty: it holds %q", dataDirectory, entry.Name())
 		}
 	}
-	return writeVoteLog(dataDirectory, finality.GetInitialLog())
+	return writeVoteLog(dataDirectory, records, nil)
 }
 
 // OverrideRecovery lets a recovering signer vote as if its log were intact. It may then contradict a
 // vote that it has forgotten.
 func OverrideRecovery(dataDirectory, tokensDirectory string) error {
-	if err := writeVoteLog(dataDirectory, finality.GetOverrideRecords()); err != nil {
-		return err
-	}
-	return newWatermark(tokensDirectory, protocol.Hash{}).Remove()
+	return writeVoteLog(dataDirectory, finality.GetOverrideRecords(), newWatermark(tokensDirectory, protocol.Hash{}))
 }
 
-// writeVoteLog appends records to the vote log, or starts one with them.
-func writeVoteLog(dataDirectory string, records [][]byte) (err error) {
+// writeVoteLog appends records to the vote log, or starts one with them. watermark is that of votelog.Log.MarkAsLatest.
+func writeVoteLog(dataDirectory string, records [][]byte, watermark *votelog.Watermark) (err error) {
 	lock, err := lockDirectory(dataDirectory)
 	if err != nil {
 		return err
@@ -67,7 +74,10 @@ func writeVoteLog(dataDirectory string, records [][]byte) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
-	return log.Write(records, !contents.IsIntact)
+	if err := log.Write(records, !contents.IsIntact); err != nil {
+		return err
+	}
+	return log.MarkAsLatest(watermark)
 }
 
 // lockDirectory creates dataDirectory, private to its owner, and locks it until the result is closed.

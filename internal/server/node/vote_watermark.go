@@ -16,14 +16,16 @@ import (
 const (
 	// watermarkFileName is in the tokens directory, the only other that a node writes.
 	watermarkFileName      = "votes.watermark"
-	watermarkRetryInterval = time.Minute
+	watermarkRetryInterval = 5 * time.Second
 )
 
 func newWatermark(tokensDirectory string, genesisHash protocol.Hash) *votelog.Watermark {
-	return votelog.NewWatermark(vfs.Default, filepath.Join(tokensDirectory, watermarkFileName), genesisHash)
+	watermark := votelog.NewWatermark(vfs.Default, filepath.Join(tokensDirectory, watermarkFileName), genesisHash)
+	watermark.IsVoteRecord = finality.IsVoteRecord
+	return watermark
 }
 
-// openVoteLog treats a log that precedes its watermark as corrupt, and flags one whose files were copied.
+// openVoteLog treats a log that its watermark exposes as corrupt, and flags one that the watermark does not confirm.
 func (n *node) openVoteLog() (*votelog.Log, votelog.Contents, error) {
 	if n.TokensDirectory != "" {
 		n.watermark = newWatermark(n.TokensDirectory, n.network.GenesisHash)
@@ -37,7 +39,7 @@ func (n *node) openVoteLog() (*votelog.Log, votelog.Contents, error) {
 		return nil, contents, errors.Join(err, log.Close())
 	}
 	if isCopy {
-		n.Logger.Warn("the vote log is a copy, which may be outdated: as a signer, this node needs more replies before it votes")
+		n.Logger.Warn("the vote log is a copy or its watermark is lost, so it may be outdated: as a signer, this node needs more replies before it votes")
 	}
 	return log, contents, nil
 }

@@ -7,7 +7,7 @@ import "github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 
 // isCopy reports whether usage was written in another directory. Release 0.2.0 recorded none.
 func (s *Store) isCopy(usage usageState) bool {
-	return usage.DirectoryID != "" && usage.DirectoryID != durablefile.GetFileID(s.config.Directory)
+	return usage.DirectoryID != "" && !durablefile.HasFileID(s.config.Directory, usage.DirectoryID)
 }
 
 // resetApprovals durably requires a new decision for every approved payment. Another node of the member

@@ -1,6 +1,6 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package durablefile
 
-// GetFileID tells no copy from its original on this system.
-func GetFileID(string) string { return "" }
+// GetFileID identifies no file on this system, so HasFileID takes every file for a copy.
+func GetFileID(string) string { return unknownFileID }

@@ -1,6 +1,7 @@
 package votelog
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"os"
@@ -24,28 +25,47 @@ func hasOriginFile(fs vfs.FS, directory string) bool {
 	return !errors.Is(err, os.ErrNotExist)
 }
 
-// FlagCopy appends flagRecords to the log and to its contents if the log is intact but may be an old copy. The watermark
-// decides that, since it exposes any old log unless it was copied too. Without one, the log's directory decides.
-func (l *Log) FlagCopy(contents *Contents, flagRecords [][]byte) (isCopy bool, _ error) {
-	originPath, directoryID := l.fs.PathJoin(l.directory, originFileName), durablefile.GetFileID(l.directory)
-	storedID, originErr := durablefile.DecodeFile(l.fs, originPath, readFileID)
-	isCopy = originErr == nil && storedID != directoryID
-	if l.watermark != nil {
-		if _, watermarkID, err := l.watermark.readContent(); err == nil {
-			isCopy = l.precedesWatermark || watermarkID != durablefile.GetFileID(l.watermark.path)
-		}
+func (l *Log) writeOrigin() error {
+	return durablefile.ReplaceFrame(l.fs, l.fs.PathJoin(l.directory, originFileName), codec.AppendBytes(nil, []byte(durablefile.GetFileID(l.directory))))
+}
+
+// isInOriginalDirectory is true for a log of a release that recorded no origin.
+func (l *Log) isInOriginalDirectory() bool {
+	storedID, err := durablefile.DecodeFile(l.fs, l.fs.PathJoin(l.directory, originFileName), readFileID)
+	if errors.Is(err, os.ErrNotExist) {
+		return !l.hasIdentity()
 	}
+	return err == nil && durablefile.HasFileID(l.directory, storedID)
+}
+
+// FlagCopy appends flagRecords to the log and to its contents if the log is intact but may be an old copy: its directory or
+// its watermark is a copy, or the watermark is lost. It must precede the first Write after OpenWithWatermark.
+func (l *Log) FlagCopy(contents *Contents, flagRecords [][]byte) (isCopy bool, err error) {
 	// The flag is durable before the stored IDs are replaced.
-	if isCopy = isCopy && contents.IsIntact; isCopy {
+	if isCopy = contents.IsIntact && (l.isUnconfirmed || !l.isInOriginalDirectory()); isCopy {
 		contents.Records = append(contents.Records, flagRecords...)
-		if err := errors.Join(l.Write(flagRecords, false), l.Sync()); err != nil {
+		if err := errors.Join(l.appendEntry(flagRecords, false), l.log.Sync()); err != nil {
 			return true, err
 		}
 	}
-	// Beside an origin file, a watermark of an earlier log would make the next start discard this one.
-	hasStaleWatermark := l.precedesWatermark && l.watermark.Remove() != nil
-	if hasStaleWatermark || (originErr == nil && storedID == directoryID) {
-		return isCopy, nil
+	switch {
+	case !l.ownsWatermark && (!contents.IsIntact || !l.hasIdentity()):
+		return isCopy, l.MarkAsLatest(l.watermark)
+	case !l.ownsWatermark && isCopy: // The ID stays, because the watermark's volume may only be unmounted.
+		return true, l.writePendingIdentity(l.identity.id, l.watermark)
+	case !l.ownsWatermark:
+		return false, nil
+	case isCopy || !l.hasIdentity():
+		if err := l.writeOrigin(); err != nil {
+			return isCopy, err
+		}
 	}
-	return isCopy, durablefile.ReplaceFrame(l.fs, originPath, codec.AppendBytes(nil, []byte(directoryID)))
+	// An earlier release has written the log, or a crash has interrupted claimWatermark.
+	if !l.hasIdentity() || l.identity.isPending {
+		if err := l.writeIdentity(logIdentity{id: cmp.Or(l.identity.id, generateLogID())}); err != nil {
+			return isCopy, err
+		}
+	}
+	l.watermark.advanceTo(l.identity.id, l.last)
+	return isCopy, nil
 }

@@ -37,16 +37,16 @@ func writeVoteInDirectories(t *testing.T, root string) (isCopy bool) {
 	return isCopy
 }
 
-func TestCopiedLogIsFlaggedUnlessItsOriginalWatermarkConfirmsIt(t *testing.T) {
+func TestLogIsFlaggedUnlessItAndItsWatermarkAreOriginals(t *testing.T) {
 	for name, test := range map[string]struct {
 		copiedNames, renamedNames []string
 		isCopy                    bool
 	}{
 		"both directories are copied":              {copiedNames: []string{"data", "tokens"}, isCopy: true},
 		"a copied log has no watermark":            {copiedNames: []string{"data"}, isCopy: true},
-		"a copied log has its original watermark":  {copiedNames: []string{"data"}, renamedNames: []string{"tokens"}},
+		"a copied log has its original watermark":  {copiedNames: []string{"data"}, renamedNames: []string{"tokens"}, isCopy: true},
 		"both directories are renamed":             {renamedNames: []string{"data", "tokens"}},
-		"the original log has lost its watermark":  {renamedNames: []string{"data"}},
+		"the original log has lost its watermark":  {renamedNames: []string{"data"}, isCopy: true},
 		"a copied watermark is beside a fresh log": {copiedNames: []string{"tokens"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,24 +67,4 @@ func TestCopiedLogIsFlaggedUnlessItsOriginalWatermarkConfirmsIt(t *testing.T) {
 			require.False(t, writeVoteInDirectories(t, target), "the second start")
 		})
 	}
-}
-
-func TestLogThatAnEarlierReleaseStartedAfterTheWatermarkStaysIntact(t *testing.T) {
-	root := t.TempDir()
-	directory := filepath.Join(root, "data/votes")
-	for range 3 {
-		writeVoteInDirectories(t, root)
-	}
-	require.NoError(t, os.RemoveAll(directory))
-	log, _, err := Open(vfs.Default, directory)
-	require.NoError(t, err)
-	require.NoError(t, errors.Join(log.Write([][]byte{{2}}, true), log.Sync(), log.Close()))
-	// This start fails before the watermark runs.
-	log, contents, err := OpenWithWatermark(vfs.Default, directory, NewWatermark(vfs.Default, filepath.Join(root, "tokens/watermark"), protocol.Hash{}))
-	require.NoError(t, err)
-	isCopy, err := log.FlagCopy(&contents, [][]byte{{3}})
-	require.NoError(t, errors.Join(err, log.Close()))
-	require.True(t, isCopy, "it may also be a copy from before the first upgrade")
-	require.False(t, writeVoteInDirectories(t, root))
-	require.NoDirExists(t, directory+corruptSuffix)
 }

@@ -37,8 +37,9 @@ type Log struct {
 	last        recordlog.Location // The last written entry.
 	isDirty     bool
 	replacement recordlog.Location // The last replacing entry, until the older ones are deleted.
-	// precedesWatermark is set for a log of an earlier release, which is either newer than the watermark or an old copy.
-	precedesWatermark bool
+	identity    logIdentity
+	// ownsWatermark is set while each Sync advances the watermark. isUnconfirmed is a result of compareWithWatermark.
+	ownsWatermark, isUnconfirmed bool
 }
 
 // Open opens the log in directory, or an empty one in place of a missing or corrupt log.
@@ -46,8 +47,8 @@ func Open(fs vfs.FS, directory string) (*Log, Contents, error) {
 	return OpenWithWatermark(fs, directory, nil)
 }
 
-// OpenWithWatermark is Open, but also takes a log that precedes watermark for corrupt, once FlagCopy has seen that log, and
-// advances watermark with each Sync. watermark may be nil.
+// OpenWithWatermark is Open, but also takes a log for corrupt that precedes watermark or that another log has superseded.
+// From the log's first vote on, each Sync advances watermark, which may be nil.
 func OpenWithWatermark(fs vfs.FS, directory string, watermark *Watermark) (*Log, Contents, error) {
 	log, contents, err := openExisting(fs, directory, watermark)
 	if !errors.Is(err, recordlog.ErrCorrupt) {
@@ -73,17 +74,17 @@ func openExisting(fs vfs.FS, directory string, watermark *Watermark) (*Log, Cont
 		return nil, Contents{}, err
 	}
 	contents, last, err := scanContents(log, directory)
-	precedesWatermark := false
+	opened := &Log{fs: fs, directory: directory, log: log, watermark: watermark, last: last}
+	if err == nil {
+		err = opened.readIdentity()
+	}
 	if err == nil && contents.IsIntact && watermark != nil {
-		// An earlier release may have started this log after a rollback of the release. Its locations then start again.
-		if err = watermark.checkLogEnd(last); err != nil && !hasOriginFile(fs, directory) {
-			precedesWatermark, err = true, nil
-		}
+		err = opened.compareWithWatermark(contents)
 	}
 	if err != nil {
 		return nil, Contents{}, errors.Join(err, log.Close())
 	}
-	return &Log{fs: fs, directory: directory, log: log, watermark: watermark, precedesWatermark: precedesWatermark}, contents, nil
+	return opened, contents, nil
 }
 
 func scanContents(log *recordlog.Log, directory string) (contents Contents, last recordlog.Location, err error) {
@@ -115,6 +116,15 @@ func (l *Log) Write(records [][]byte, isReplacement bool) error {
 	if len(records) == 0 && !isReplacement {
 		return nil
 	}
+	if l.watermark != nil && !l.ownsWatermark && l.containsVote(records) {
+		if err := l.claimWatermark(); err != nil {
+			return err
+		}
+	}
+	return l.appendEntry(records, isReplacement)
+}
+
+func (l *Log) appendEntry(records [][]byte, isReplacement bool) error {
 	payload := codec.AppendBool(nil, isReplacement)
 	for _, record := range records {
 		payload = codec.AppendBytes(payload, record)
@@ -134,8 +144,8 @@ func (l *Log) Sync() error {
 	if err := l.log.Sync(); err != nil {
 		return err
 	}
-	if l.watermark != nil {
-		l.watermark.advanceTo(l.last)
+	if l.ownsWatermark {
+		l.watermark.advanceTo(l.identity.id, l.last)
 	}
 	replacement := l.replacement
 	if l.isDirty, l.replacement = false, (recordlog.Location{}); replacement == l.replacement {

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,14 +20,26 @@ import (
 // watermarkSyncInterval bounds the votes that a watermark lacks after a power loss.
 const watermarkSyncInterval = time.Second
 
-// Watermark is a file outside the data directory with the location of a vote log's last durable entry. A log that
-// ends before it is an old copy. It is written after the log and no vote waits for it, so it can only lag.
+// Watermark is a file outside the data directory that names the vote log with the signer's latest vote, and the location
+// of that log's last durable entry. It names a log durably before that log's first vote. The location is written after the
+// log and no vote waits for it, so it can only lag.
 type Watermark struct {
+	// IsVoteRecord selects the records that need the watermark to name their log. Nil selects all.
+	IsVoteRecord func(record []byte) bool
+
 	fs          vfs.FS
 	path        string
 	genesisHash protocol.Hash
-	latest      atomic.Pointer[recordlog.Location]
+	latest      atomic.Pointer[logPosition]
 	isChanged   chan struct{}
+	writeMutex  sync.Mutex
+}
+
+// logPosition is the value of a watermark. The zero value stands for an absent one.
+type logPosition struct {
+	genesisHash protocol.Hash
+	location    recordlog.Location
+	logID       protocol.Hash // Zero in a watermark of release 0.3.0 or 0.4.0.
 }
 
 // NewWatermark returns the watermark at path, which needs a call of Run.
@@ -35,38 +47,42 @@ func NewWatermark(fs vfs.FS, path string, genesisHash protocol.Hash) *Watermark 
 	return &Watermark{fs: fs, path: path, genesisHash: genesisHash, isChanged: make(chan struct{}, 1)}
 }
 
-// readContent returns the stored location, and the result of durablefile.GetFileID when that was written.
-func (w *Watermark) readContent() (location recordlog.Location, fileID string, err error) {
-	location, err = durablefile.DecodeFile(w.fs, w.path, func(reader *codec.Reader) recordlog.Location {
-		if protocol.ReadHash(reader) != w.genesisHash {
-			reader.Fail("it belongs to another ledger")
+// storedWatermark is what a start finds at the watermark's path.
+type storedWatermark struct {
+	logPosition
+	// isForThisLedger is false for an absent or corrupt file too.
+	isForThisLedger bool
+	// isUnreliable is set for a corrupt file, and for a copy of this ledger's watermark.
+	isUnreliable bool
+}
+
+// readStored fails if the file exists and cannot be read, because its content may expose the log. w may be nil.
+func (w *Watermark) readStored() (storedWatermark, error) {
+	if w == nil {
+		return storedWatermark{}, nil
+	}
+	var fileID string
+	position, err := durablefile.DecodeFile(w.fs, w.path, func(reader *codec.Reader) logPosition {
+		position := logPosition{genesisHash: protocol.ReadHash(reader), location: recordlog.ReadLocation(reader)}
+		if fileID = readFileID(reader); reader.HasMore() {
+			position.logID = protocol.ReadHash(reader)
 		}
-		stored := recordlog.ReadLocation(reader)
-		fileID = readFileID(reader)
-		return stored
+		return position
 	})
-	return location, fileID, err
-}
-
-// checkLogEnd returns ErrCorrupt if the log's last entry, at last, precedes the watermark. An unreadable one proves nothing.
-func (w *Watermark) checkLogEnd(last recordlog.Location) error {
-	expected, _, err := w.readContent()
-	if err == nil && last.Compare(expected) < 0 {
-		return fmt.Errorf("%w: the vote log is an old copy: it ends at %+v, but %s shows that it had reached %+v", recordlog.ErrCorrupt, last, w.path, expected)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return storedWatermark{}, nil
+	case errors.Is(err, durablefile.ErrCorrupt):
+		return storedWatermark{isUnreliable: true}, nil
+	case err != nil:
+		return storedWatermark{}, err
 	}
-	return nil
+	isForThisLedger := position.genesisHash == w.genesisHash
+	return storedWatermark{position, isForThisLedger, isForThisLedger && !durablefile.HasFileID(w.path, fileID)}, nil
 }
 
-// Remove lets the next log start at any location.
-func (w *Watermark) Remove() error {
-	if _, err := w.fs.Stat(w.path); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	return errors.Join(w.fs.Remove(w.path), durablefile.SyncDirectory(w.fs, w.fs.PathDir(w.path)))
-}
-
-func (w *Watermark) advanceTo(location recordlog.Location) {
-	w.latest.Store(&location)
+func (w *Watermark) advanceTo(logID protocol.Hash, location recordlog.Location) {
+	w.latest.Store(&logPosition{w.genesisHash, location, logID})
 	select {
 	case w.isChanged <- struct{}{}:
 	default:
@@ -74,42 +90,62 @@ func (w *Watermark) advanceTo(location recordlog.Location) {
 }
 
 // Run writes each advance until ctx ends or a write fails.
-func (w *Watermark) Run(ctx context.Context) (err error) {
-	select {
-	case <-ctx.Done():
-	case <-w.isChanged:
+func (w *Watermark) Run(ctx context.Context) error {
+	for syncTime := (time.Time{}); ; {
+		select {
+		case <-ctx.Done():
+			return w.writeLatest(true)
+		case <-w.isChanged:
+		}
+		isDurable := time.Since(syncTime) >= watermarkSyncInterval
+		if err := w.writeLatest(isDurable); err != nil {
+			return err
+		}
+		if isDurable {
+			syncTime = time.Now()
+		}
 	}
+}
+
+// writeLatest moves a durable write to a new file, so that an earlier copy that overwrites the file has another file's ID.
+// On a full volume, it still overwrites the existing file.
+func (w *Watermark) writeLatest(isDurable bool) error {
+	w.writeMutex.Lock()
+	defer w.writeMutex.Unlock()
 	if w.latest.Load() == nil {
 		return nil // A node that never votes creates no file.
 	}
-	if err := durablefile.CreateDirectory(w.fs, w.fs.PathDir(w.path)); err != nil {
+	if isDurable && w.replaceFile() == nil {
+		return nil
+	}
+	return w.writeFile(w.path, isDurable)
+}
+
+func (w *Watermark) replaceFile() error {
+	temporaryPath := w.path + ".new"
+	if err := errors.Join(durablefile.CreateDirectory(w.fs, w.fs.PathDir(w.path)), w.fs.RemoveAll(temporaryPath)); err != nil {
 		return err
 	}
-	file, err := w.fs.OpenReadWrite(w.path, vfs.WriteCategoryUnspecified)
+	if err := w.writeFile(temporaryPath, true); err != nil {
+		return err
+	}
+	return durablefile.Rename(w.fs, temporaryPath, w.path)
+}
+
+// writeFile overwrites the frame at path with one write within one sector.
+func (w *Watermark) writeFile(path string, isDurable bool) error {
+	file, err := w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	fileID := durablefile.GetFileID(w.path)
-	defer func() { err = errors.Join(err, w.writeLatest(file, fileID), file.SyncData(), file.Close()) }()
-	for syncTime := (time.Time{}); err == nil; {
-		if err = w.writeLatest(file, fileID); err == nil && time.Since(syncTime) >= watermarkSyncInterval {
-			err, syncTime = file.SyncData(), time.Now()
-		}
-		select {
-		case <-ctx.Done():
-			return err
-		case <-w.isChanged:
-		}
-	}
-	return err
-}
-
-// writeLatest overwrites the frame with one write within one sector.
-func (w *Watermark) writeLatest(file vfs.File, fileID string) error {
+	latest := w.latest.Load()
+	payload := codec.AppendBytes(latest.location.AppendTo(latest.genesisHash.AppendTo(nil)), []byte(durablefile.GetFileID(path)))
 	var frame bytes.Buffer
-	if err := durablefile.WriteFrame(&frame, codec.AppendBytes(w.latest.Load().AppendTo(w.genesisHash.AppendTo(nil)), []byte(fileID))); err != nil {
-		return err
+	if err = durablefile.WriteFrame(&frame, latest.logID.AppendTo(payload)); err == nil {
+		_, err = file.WriteAt(frame.Bytes(), 0)
 	}
-	_, err := file.WriteAt(frame.Bytes(), 0)
-	return err
+	if err == nil && isDurable {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
 }

@@ -32,6 +32,6 @@ func TestLogThatPrecedesItsWatermarkIsNotIntact(t *testing.T) {
 	require.True(t, writeVote(dataFS.CrashClone(vfs.CrashCloneCfg{}), protocol.Hash{}), "a current copy")
 	require.False(t, writeVote(oldImage, protocol.Hash{}), "an old copy")
 	require.True(t, writeVote(oldImage, protocol.Hash{}), "the log after the recovery")
-	require.True(t, writeVote(dataFS, protocol.Hash{}))
+	require.False(t, writeVote(dataFS, protocol.Hash{}), "the log that the recovered one has superseded")
 	require.True(t, writeVote(foreignImage, protocol.Hash{1}), "the log of another ledger")
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,13 +18,18 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 )
 
+// initGracePeriod is the time after the start time of genesis in which no signer can have voted, lost its disks and been set up
+// again. It lets a script found a ledger that starts at once.
+const initGracePeriod = 15 * time.Second
+
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "init", Short: "Write a new node's configuration and API token, and create its vote log", Args: cobra.NoArgs,
 		Long: "Write DIR/" + config.FileName + " and an API token, and create the vote log. DIR holds what keygen and genesis wrote.\n" +
 			"As in the configuration, relative paths start at DIR.\n\n" +
 			"Run it once, for a member that has never voted. After a lost disk, start the node with its old\n" +
-			"configuration instead: a new vote log would let it contradict its earlier votes.",
+			"configuration instead. After the start time of genesis, init cannot know that the member has never voted,\n" +
+			"so a signer then waits for replies from all other signers, or from a quorum that votes.",
 	}
 	file, flags := config.GetDefaultFile(), command.Flags()
 	directory := flags.String("directory", ".", "the member's `DIR`")
@@ -134,7 +140,11 @@ func initializeNode(file *config.File, directory string, genesis *protocol.Genes
 	if err != nil {
 		return err
 	}
-	if err := node.Initialize(nodeConfig.DataDirectory); err != nil {
+	initialize := node.Initialize
+	if time.Since(genesis.StartTime) > initGracePeriod {
+		initialize = node.InitializeAfterStart
+	}
+	if err := initialize(nodeConfig.DataDirectory); err != nil {
 		return err
 	}
 	return file.Create(filepath.Join(directory, config.FileName))
