@@ -34,6 +34,9 @@ type Consensus struct {
 	advancedAt    time.Time
 	// resumedAt is the start, or the end of the latest pause. Only a later checkpoint is sure to be current.
 	resumedAt time.Time
+	startedAt time.Time
+	// hasCaughtUp stays set when the peers' clocks are no longer measured.
+	hasCaughtUp bool
 
 	lagNotifier        lagNotifier
 	blockGrowthPercent int
@@ -50,7 +53,7 @@ func newConsensus(replica *Replica, config Config, stored consensus.StoredState)
 	}
 	c := &Consensus{
 		replica: replica, config: config.Core, core: core, machine: core, epoch: config.Core.Network.GetCurrentEpoch(),
-		committedSlot: stored.Head.Checkpoint.Slot, advancedAt: now, resumedAt: now,
+		committedSlot: stored.Head.Checkpoint.Slot, advancedAt: now, resumedAt: now, startedAt: now, hasCaughtUp: stored.IsCurrent,
 		lagNotifier: lagNotifier{self: config.Core.Self, connected: replica.currentPeers.connected, notifiedAt: map[protocol.MemberIndex]time.Time{}},
 	}
 	if stored.IsCurrent {
@@ -164,18 +167,34 @@ func (c *Consensus) GetDeadline() time.Time {
 func (c *Consensus) GetCore() *consensus.Core { return c.core }
 
 // GetStatus returns the core's status. It is ready only after a checkpoint that is later than the
-// start and the latest pause.
+// start and the latest pause by the peers' clocks: by a local clock that is behind, an old checkpoint would look recent.
 func (c *Consensus) GetStatus(now time.Time) consensus.Status {
-	status, resumedAt := c.core.GetStatus(now), c.getResumeTime(now)
-	if c.config.GetClockOffset != nil {
-		// By a local clock that is behind, an old checkpoint would look recent.
-		clockOffset, _ := c.config.GetClockOffset()
-		resumedAt = resumedAt.Add(max(0, clockOffset))
+	return c.restrictStatus(now, c.core.GetStatus(now))
+}
+
+func (c *Consensus) restrictStatus(now time.Time, status consensus.Status) consensus.Status {
+	clockOffset, isMeasured := c.getClockOffset()
+	isCommittedAfter := func(instant time.Time) bool {
+		return c.committedSlot > c.config.Network.GetSlotAt(instant.Add(max(0, clockOffset)))
 	}
-	if status.State == consensus.StateReady && c.committedSlot <= c.config.Network.GetSlotAt(resumedAt) {
+	c.hasCaughtUp = c.hasCaughtUp || (status.HasCaughtUp && isMeasured && isCommittedAfter(c.startedAt))
+	status.HasCaughtUp, status.RefusesSubmissions = c.hasCaughtUp, status.RefusesSubmissions || !c.hasCaughtUp
+	switch {
+	case status.State != consensus.StateReady:
+	case !c.hasCaughtUp && !isMeasured:
+		status.State, status.Reason = consensus.StateSyncing, "waiting for the time of a signer or producer, without which the age of a checkpoint is unknown"
+	case !c.hasCaughtUp || !isCommittedAfter(c.getResumeTime(now)):
 		status.State, status.Reason = consensus.StateSyncing, "waiting for the first checkpoint since the process started or was paused"
 	}
 	return status
+}
+
+// getClockOffset is consensus.Config.GetClockOffset. The clock of a ledger's only signer needs no comparison.
+func (c *Consensus) getClockOffset() (_ time.Duration, isMeasured bool) {
+	if signers := c.epoch.Signers; c.config.GetClockOffset == nil || (len(signers) == 1 && signers[0] == c.config.Self) {
+		return 0, true
+	}
+	return c.config.GetClockOffset()
 }
 
 func (c *Consensus) getResumeTime(now time.Time) time.Time {

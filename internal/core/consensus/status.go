@@ -57,6 +57,9 @@ type Status struct {
 	// Reason explains any state other than ready.
 	Reason             string
 	RefusesSubmissions bool
+	// HasCaughtUp is set once a checkpoint from after the start is committed, so that the ledger has every entry that was
+	// final anywhere before the start. A later stall does not clear it. Only the replica checks it against the peers' clocks.
+	HasCaughtUp bool
 	// Tip, TipSlot and BlueScore describe the best block.
 	Tip                  protocol.Hash
 	TipSlot              protocol.Slot
@@ -86,16 +89,18 @@ func (c *Core) GetStatus(now time.Time) Status {
 	}
 	status.VoteRouting = c.voteRouter.GetStatistics()
 	status.State, status.Reason, status.RefusesSubmissions = c.GetState(now)
+	status.HasCaughtUp = c.hasCaughtUp()
 	return status
 }
+
+func (c *Core) hasCaughtUp() bool { return c.progress.committed.Checkpoint.Slot > c.progress.startSlot }
 
 // GetState returns how current the committed ledger is, why, and whether new submissions are refused.
 func (c *Core) GetState(now time.Time) (state State, reason string, refusesSubmissions bool) {
 	progress := &c.progress
 	committedSlot := progress.committed.Checkpoint.Slot
 	age := now.Sub(c.network.GetSlotTime(committedSlot)).Round(time.Second)
-	// Only a checkpoint from after the start is sure to cover everything finalized before it.
-	hasCaughtUp := committedSlot > progress.startSlot
+	hasCaughtUp := c.hasCaughtUp()
 	refusesBacklog := !c.config.IgnoresStalls || !hasCaughtUp
 	switch {
 	case progress.isFarBehind || (!progress.laggingSince.IsZero() && now.Sub(progress.laggingSince) > lagTolerance):

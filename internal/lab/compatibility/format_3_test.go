@@ -93,6 +93,7 @@ func TestFormat3TokenStoreAndWatermarkOpen(t *testing.T) {
 	votesDirectory := filepath.Join(nodeConfig.DataDirectory, "votes")
 	require.NoError(t, os.RemoveAll(votesDirectory))
 	require.NoError(t, os.Rename(filepath.Join(directory, "old-votes"), votesDirectory))
+	require.NoError(t, node.AcceptStoredLedger(nodeConfig.DataDirectory)) // An isolated node with an old log serves no read otherwise.
 	apiClient := startNode(t, nodeConfig)
 	assertFormat3Node(t, apiClient, genesis, "member-001")
 	require.DirExists(t, votesDirectory+".corrupt", "the watermark exposes the old log")

@@ -131,6 +131,8 @@ func startRestoredNode(t *testing.T, directory, member string, archive io.Reader
 	if len(summary.SigningKeys) == 0 { // No signer can attest its snapshot to an isolated node.
 		devnettest.RequireNoError(t, os.Remove(filepath.Join(nodeConfig.DataDirectory, "snapshots", snapshot.UnconfirmedFileName)))
 	}
+	// Nor can any confirm that its ledger is the latest.
+	devnettest.RequireNoError(t, node.AcceptStoredLedger(nodeConfig.DataDirectory))
 	return startIsolatedNode(t, directory, member)
 }
 

@@ -214,7 +214,10 @@ func TestVersion4SuccessorOpensAndKnowsOldIDsAndPayments(t *testing.T) {
 	testtier.RequireFull(t) // An isolated node without an entry takes about 12 s to serve a read.
 	t.Parallel()
 	directory, _ := extractArchive(t, version4ArchivePath)
-	apiClient, _ := startVersion4Node(t, filepath.Join(directory, "successor"), "member-001")
+	directory = filepath.Join(directory, "successor")
+	// An isolated node with an empty ledger serves no read otherwise.
+	require.NoError(t, node.AcceptStoredLedger(loadIsolatedConfig(t, directory, "member-001").DataDirectory))
+	apiClient, _ := startVersion4Node(t, directory, "member-001")
 	requireBalances(t, apiClient, map[string]string{"member-000": "969.00", "member-004": "1022.00"})
 	_, err := apiClient.GetTransfer(newContext(t), "member-001", idPrefix+"2", client.Options{})
 	requireProblemStatus(t, err, http.StatusGone)

@@ -223,6 +223,7 @@ func (p *process) GetPeers() []api.PeerStatus                           { return
 func (p *process) GetSignerHealth() client.SignerHealth                 { return client.SignerHealth{} }
 func (p *process) GetTentativeChain() []*ledger.Diff                    { return *p.tentativeChain.Load() }
 func (p *process) GetBackfillStatus() backfill.Status                   { return backfill.Status{} }
+func (p *process) HasCaughtUp() bool                                    { return true }
 func (p *process) CheckLag() error                                      { return nil }
 func (p *process) CheckAvailability(_, _ *protocol.Configuration) error { return nil }
 func (p *process) FetchAuditPath(context.Context, ledger.Entry) error   { return ledger.ErrPruned }

@@ -121,8 +121,8 @@ func (c *Clock) GetEarliestTime() time.Time {
 	return now.Add(min(0, c.host.GetWallTime().Sub(now)))
 }
 
-// GetSignerOffset returns the other signers' median time minus the node's time, and false while no
-// signer is measured.
+// GetSignerOffset returns the other signers' median time minus the node's time. While no signer is measured, it returns
+// that of the producers, whose time follows the signers', and false if none of those is measured either.
 func (c *Clock) GetSignerOffset() (time.Duration, bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -188,6 +188,9 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 		observed.peerMedian = 0 // Signers that are too few for a step must not delay readiness either.
 	}
 	c.signerOffset, c.hasSignerOffset = correction+observed.peerMedian, observed.hasPeerMedian
+	if offsets := observed.producerOffsets; !c.hasSignerOffset && len(offsets) > 0 {
+		c.signerOffset, c.hasSignerOffset = correction+offsets[len(offsets)/2], true
+	}
 	c.slewStartTime, c.startCorrection, c.targetCorrection = referenceTime, correction, correction
 
 	step := observed.computeStep(c.trust)

@@ -18,15 +18,22 @@ type observation struct {
 	// peerMedian is the median of the other signers' offsets, if hasPeerMedian.
 	peerMedian    time.Duration
 	hasPeerMedian bool
+	// producerOffsets is ascending, and holds those of the other producers that are no signers. They correct no clock.
+	producerOffsets []time.Duration
 }
 
 func newObservation(epoch *protocol.Epoch, self protocol.MemberIndex, samples []Sample, correction, wallOffset time.Duration) observation {
 	o := observation{epoch: epoch, isSigner: epoch.IsSigner(self), wallOffset: wallOffset, signerOffsets: make([]time.Duration, 0, len(epoch.Signers))}
 	for _, sample := range samples {
-		if sample.Member != self && epoch.IsSigner(sample.Member) {
-			o.signerOffsets = append(o.signerOffsets, discountError(sample.Offset-correction, sample.MaxError))
+		switch offset := discountError(sample.Offset-correction, sample.MaxError); {
+		case sample.Member == self:
+		case epoch.IsSigner(sample.Member):
+			o.signerOffsets = append(o.signerOffsets, offset)
+		case epoch.IsProducer(sample.Member):
+			o.producerOffsets = append(o.producerOffsets, offset)
 		}
 	}
+	slices.Sort(o.producerOffsets)
 	slices.Sort(o.signerOffsets)
 	if len(o.signerOffsets) > 0 {
 		o.peerMedian, o.hasPeerMedian = o.getMedian(), true

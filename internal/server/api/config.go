@@ -73,6 +73,9 @@ type PeerStatus = client.Peer
 type NodeView interface {
 	// GetStatus is called for every request, so it must be cheap.
 	GetStatus() NodeStatus
+	// HasCaughtUp reports whether the node has committed a checkpoint from after its start, by the signers' clocks. No
+	// timeout sets it, and no stall clears it. Without it, a stalled node may lack anything that happened while it was down.
+	HasCaughtUp() bool
 	GetPeers() []PeerStatus
 	GetSignerHealth() client.SignerHealth
 	// CheckLag fails while another node of the member can pay, and gets its checkpoints sooner.

@@ -63,6 +63,7 @@ type node struct {
 	closers      []io.Closer // In the order of opening.
 
 	isMigrationDeferred bool // The result of migrateDirectory.
+	continuity          ledgerContinuity
 
 	// fileSystem must carry every write to the data directory except the vote log's, or a backup is inconsistent.
 	fileSystem *backup.FileSystem
@@ -222,7 +223,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	if !votes.IsIntact {
 		n.Logger.Warn("the vote log is missing or corrupt: as a signer, this node recovers from its peers before it votes", "corruption", votes.Corruption)
 	}
-	return n.describeStoredState(votes), nil
+	return n.describeStoredState(votes), n.openContinuity(votes)
 }
 
 func (n *node) newTransportConfig() transport.Config {

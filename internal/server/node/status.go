@@ -38,6 +38,7 @@ func (s *statusSnapshot) getAge(now time.Time) time.Duration {
 
 func (n *node) publishStatus(now time.Time) {
 	status := n.replica.Load().Consensus.GetStatus(n.clock.GetTime())
+	status = n.restrictOutdatedStatus(now, status)
 	snapshot, previous := &statusSnapshot{takenAt: now, takenAtUnixMs: now.UnixMilli(), epoch: n.network.GetCurrentEpoch()}, n.status.Load()
 	if previous != nil && previous.epoch == snapshot.epoch {
 		snapshot.membershipProblems = previous.membershipProblems
@@ -164,6 +165,12 @@ func (n *node) GetStatus() api.NodeStatus {
 		report.Reason = fmt.Sprintf("consensus has not run for %s: the process or its disk was paused", age.Round(time.Second))
 	}
 	return report
+}
+
+// HasCaughtUp implements api.NodeView. Retired keys can sign a recent checkpoint, and an unauthenticated backup can hold any state.
+func (n *node) HasCaughtUp() bool {
+	snapshot := n.status.Load()
+	return snapshot.core.HasCaughtUp && !n.network.IsBeforeProvenEpoch(snapshot.epoch.Number) && !n.snapshots.IsStateUnconfirmed()
 }
 
 // GetPeers implements api.NodeView.

@@ -119,3 +119,15 @@ func (t *Tracker) observeSignerLocked(now time.Time, signer protocol.MemberIndex
 		return CauseNotVoting, !report.IsVoting
 	}
 }
+
+// CountVotersAtOrBefore returns how many other signers have recently reported that they vote, and hold no checkpoint after finalSlot.
+func (t *Tracker) CountVotersAtOrBefore(now time.Time, signers []protocol.MemberIndex, finalSlot protocol.Slot) (count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, signer := range signers {
+		if report := t.reports[signer]; signer != t.Self && now.Sub(report.arrivalTime) <= maxReportAge && report.IsVoting && report.FinalSlot <= finalSlot {
+			count++
+		}
+	}
+	return count
+}

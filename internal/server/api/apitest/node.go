@@ -50,6 +50,8 @@ type Node struct {
 	Tokens *tokenstore.Store
 	// IsBehind makes Tokens.IsCurrent false.
 	IsBehind atomic.Bool
+	// HasRestarted makes HasCaughtUp false, as the state client.NodeSyncing does.
+	HasRestarted atomic.Bool
 	// BackfillStatus, unless nil, is the result of GetBackfillStatus.
 	BackfillStatus atomic.Pointer[backfill.Status]
 	// Scheduler has one permit.
@@ -164,6 +166,11 @@ func (n *Node) GetStatus() api.NodeStatus {
 		(*hook)()
 	}
 	return *n.status.Load()
+}
+
+// HasCaughtUp implements api.NodeView.
+func (n *Node) HasCaughtUp() bool {
+	return !n.HasRestarted.Load() && n.status.Load().State != client.NodeSyncing
 }
 
 // SetStatusHook makes the next GetStatus call hook, so that a test can change the ledger during a request.

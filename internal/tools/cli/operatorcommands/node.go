@@ -82,7 +82,10 @@ finalize two different ledgers.
 
 Use this only when finality is stalled because too few other signers are left for recovery. First
 bring back every signer that can be reached, since their replies reveal forgotten votes. Override as
-few signers as finality needs, each with its node stopped.`
+few signers as finality needs, each with its node stopped.
+
+Any node with a restored or copied data directory then also serves its ledger during a stall, although
+that may be outdated.`
 
 func newOverrideRecoveryCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -106,6 +109,9 @@ func newOverrideRecoveryCommand() *cobra.Command {
 			return fmt.Errorf("data_directory %q does not exist: start the node once, so that it can try to recover", file.DataDirectory)
 		}
 		if err := node.OverrideRecovery(dataDirectory, config.ResolvePath(filepath.Dir(*configPath), file.API.TokensDirectory)); err != nil {
+			return err
+		}
+		if err := node.AcceptStoredLedger(dataDirectory); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Recovery is overridden for %s. Start the node.\n", file.Member)

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+// restartUntilStallTimeout starts the stopped plain member, and returns its state after its stall timeout and the error of a read.
+func (c *testCluster) restartUntilStallTimeout(config Config) (state client.NodeState, readErr error) {
+	config.StallTimeout = 100 * time.Millisecond
+	started := c.startNode(testPlainMember, config)
+	defer started.stopNode()
+	require.Eventually(c.t, func() bool {
+		status, err := started.GetStatus(c.t.Context())
+		state = status.State
+		return err == nil && strings.Contains(status.Reason, "no checkpoint has been finalized")
+	}, testTimeout, 10*time.Millisecond)
+	_, readErr = started.GetAccount(c.t.Context(), config.Member, "usd")
+	return state, readErr
+}
+
+func TestOnlyAContinuousLedgerIsServedAfterARestartWithoutPeers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, nil)
+	for _, running := range c.nodes {
+		running.stopNode()
+	}
+	original := c.nodes[testPlainMember].config
+	state, err := c.restartUntilStallTimeout(original)
+	require.Equal(t, client.NodeStalled, state)
+	require.NoError(t, err)
+
+	requireSyncing := func(name string, config Config) {
+		for range 2 { // The first start creates whatever is missing.
+			state, err := c.restartUntilStallTimeout(config)
+			require.Equal(t, client.NodeSyncing, state, name)
+			require.True(t, client.HasCode(err, client.CodeSyncing), "%s: error %v", name, err)
+		}
+	}
+	replaced := original
+	replaced.DataDirectory, replaced.TokensDirectory = t.TempDir(), t.TempDir()
+	requireSyncing("empty", replaced)
+	replaced.DataDirectory, replaced.TokensDirectory = t.TempDir(), t.TempDir()
+	require.NoError(t, os.CopyFS(replaced.DataDirectory, os.DirFS(original.DataDirectory)))
+	requireSyncing("copy", replaced)
+	require.NoError(t, AcceptStoredLedger(replaced.DataDirectory))
+	state, err = c.restartUntilStallTimeout(replaced)
+	require.Equal(t, client.NodeStalled, state)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(filepath.Join(original.DataDirectory, stateDirectoryName)))
+	require.NoError(t, os.RemoveAll(filepath.Join(original.DataDirectory, blocksDirectoryName)))
+	requireSyncing("without state", original)
+}
+
+func TestEmptyNodeServesAStalledLedgerThatAThirdOfTheSignersConfirm(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	c := startCluster(t, nil)
+	config := c.nodes[testPlainMember].config
+	for _, index := range []int{2, 3, testPlainMember} {
+		c.nodes[index].stopNode()
+	}
+	config.DataDirectory, config.StallTimeout = t.TempDir(), time.Second
+	c.nodes = []*testNode{c.startNode(testPlainMember, config)}
+	c.waitForStatus("state stalled", func(status client.StatusReport) bool {
+		return status.State == client.NodeStalled && status.Checkpoint.Height > 0
+	})
+}
