@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 )
@@ -25,10 +26,14 @@ func (c *Client) sendProtobufRequest(ctx context.Context, endpoint Endpoint, req
 		request.contentType = protobuf.MediaType
 		response, err = c.sendHTTPRequest(ctx, endpoint, request)
 		// Behind one URL, an older node can replace a newer one. It stores nothing of a body that it cannot decode.
+		// Neither does a node behind a proxy that drops the Content-Length.
 		problem, isProblem := errors.AsType[*Problem](err)
-		sendsProtobuf = !isProblem || (problem.Status != http.StatusBadRequest && problem.Status != http.StatusUnsupportedMediaType)
+		sendsProtobuf = !isProblem || !slices.Contains([]int{http.StatusBadRequest, http.StatusLengthRequired, http.StatusUnsupportedMediaType}, problem.Status)
 		if err != nil && (!isProblem || !sendsProtobuf || problem.Status == http.StatusBadGateway) {
 			c.protobufURLs.Delete(endpoint.URL)
+		}
+		if !sendsProtobuf {
+			request.recordFailure(err)
 		}
 	}
 	if !sendsProtobuf {

@@ -166,6 +166,10 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 	defer bulkReaderPool.Put(buffered)
 	defer buffered.Reset(nil)
 	if listsProtobuf(request, "Content-Type") {
+		// A protobuf list has no terminator, and a proxy can end an aborted upload as if it were complete.
+		if request.ContentLength < 0 {
+			return newProblem(http.StatusLengthRequired, client.CodeMalformedRequest, "a protobuf body needs a Content-Length; nothing was submitted")
+		}
 		return decodeProtobufItems(buffered, arrayName, visit)
 	}
 	return decodeJSONItems(buffered, arrayName, visit)
