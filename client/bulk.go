@@ -82,22 +82,19 @@ func (c *Client) submitInParts(ctx context.Context, results []Result, indexes []
 		part := indexes[:min(len(indexes), maxItemCount)]
 		err := c.repeatUntilResolved(ctx, results, part, options, func(indexes []int) ([]Result, error) {
 			responses, err := send(indexes, options)
-			for index := 0; isInDoubt && index < len(responses); index++ {
-				responses[index].Error = markInDoubt(responses[index].Error)
-			}
-			return responses, err
+			return qualifyResponses(responses, err, isInDoubt)
 		})
 		problem, _ := errors.AsType[*Problem](err)
 		switch isTooLarge := HasCode(err, CodeRequestTooLarge); {
 		case errors.Is(err, errWaitRefused):
 			waitErr = cmp.Or(waitErr, err)
 		case isTooLarge && len(part) > 1:
-			maxItemCount, isInDoubt = (len(part)+1)/2, isInDoubt || problem.IsInDoubt
+			maxItemCount, isInDoubt = (len(part)+1)/2, problem.IsInDoubt
 			continue
 		case isTooLarge && results[part[0]].Operation == nil && isOversized(part[0]):
 			results[part[0]].Error, maxItemCount = problem, MaxBulkTransferCount
 		case err != nil:
-			return request{isInDoubt: &isInDoubt}.qualifyRefusal(err)
+			return err
 		}
 		indexes = indexes[len(part):]
 	}
@@ -111,6 +108,11 @@ func (c *Client) repeatUntilResolved(ctx context.Context, results []Result, inde
 	for failureCount := 0; ; {
 		sentAt := time.Now()
 		responses, err := send(indexes)
+		if err != nil && mayHaveStored(err) {
+			for _, index := range indexes {
+				results[index].Error = markInDoubt(results[index].Error)
+			}
+		}
 		if problem, isProblem := errors.AsType[*Problem](err); isProblem && slices.ContainsFunc(indexes, func(index int) bool { return results[index].mayBeStored() }) {
 			return markInDoubt(problem)
 		} else if err != nil {

@@ -204,6 +204,12 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 					return nil, err
 				}
 			}
+			if c.isTrusted(index) {
+				return c.fetchOnce(ctx, endpoint, request, responseTimeout)
+			}
+			// Another member's node gains no time by sending its response slowly.
+			ctx, cancel := context.WithTimeoutCause(ctx, responseTimeout+request.waitTimeout, newResponseTimeoutError(endpoint, responseTimeout+request.waitTimeout))
+			defer cancel()
 			return c.fetchOnce(ctx, endpoint, request, responseTimeout)
 		})
 		switch {
@@ -217,18 +223,26 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 		case err == nil:
 			response, cause := decode(body)
 			if cause == nil {
-				cause = verify(ctx, endpoint, &response)
+				cause = c.verifyWithin(ctx, endpoint, responseTimeout, func(ctx context.Context) error { return verify(ctx, endpoint, &response) })
 			}
 			if cause == nil {
 				c.ledgerSize.recordResponse(&response)
 				return response, nil
 			}
-			err = newUnverifiedError(endpoint, cause)
+			if errors.Is(cause, errPartlyVerified) && ctx.Err() == nil {
+				failureCount = 0
+				request.recordFailure(cause)
+				selector.advanceIndex(func(index int) bool { return index == 0 })
+				continue
+			}
+			if err = newUnverifiedError(endpoint, cause); errors.Is(cause, errResponseTimeout) {
+				selector.timeoutCounts[index]++
+			}
 		case !c.isTrusted(index):
 			err = filterFailoverError(endpoint, err, request.body != nil)
 		}
-		err = request.qualifyRefusal(err)
 		request.recordFailure(err)
+		err = request.qualifyRefusal(err)
 		isPermanent := !isRetryable(err) && (!selector.canFailOver || !isCertificateError(err))
 		if isPermanent && index == 0 {
 			return none, err
@@ -263,27 +277,44 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 	}
 }
 
-// fetchOnce makes one attempt. responseTimeout limits the time until the response's header.
-func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request request, responseTimeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.requestTimeout+request.waitTimeout)
-	defer cancel()
-	stopTimer := func() bool { return true }
-	if responseTimeout < c.requestTimeout {
-		stopTimer = time.AfterFunc(responseTimeout+request.waitTimeout, cancel).Stop
+// fetchOnce makes one attempt. responseTimeout limits each silence of the node, before and within its response.
+func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request request, responseTimeout time.Duration) (_ []byte, err error) {
+	ctx, cancelAttempt := context.WithTimeout(ctx, c.requestTimeout+request.waitTimeout)
+	defer cancelAttempt()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer func() {
+		if cause := context.Cause(ctx); err != nil && errors.Is(cause, errResponseTimeout) {
+			err = cause
+		}
+	}()
+	restartTimer := func() {}
+	if silenceTimeout := responseTimeout + request.waitTimeout; responseTimeout < c.requestTimeout {
+		timer := time.AfterFunc(silenceTimeout, func() { cancel(newResponseTimeoutError(endpoint, silenceTimeout)) })
+		defer timer.Stop()
+		restartTimer = func() { timer.Reset(silenceTimeout) }
 	}
 	response, err := c.openResponse(ctx, endpoint, request)
-	if isTimely := stopTimer(); err != nil && !isTimely {
-		return nil, fmt.Errorf("%s %w within %s", endpoint.URL, errResponseTimeout, responseTimeout+request.waitTimeout)
-	}
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxPreallocatedSizeBytes)+bytes.MinRead))
-	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, maxResponseSizeBytes)); err != nil {
+	if _, err := body.ReadFrom(notifyingReader{http.MaxBytesReader(nil, response.Body, maxResponseSizeBytes), restartTimer}); err != nil {
 		return nil, fmt.Errorf("read the response of %s%s: %w", endpoint.URL, request.path, err)
 	}
 	return body.Bytes(), nil
+}
+
+// notifyingReader calls beforeRead at the start of each read.
+type notifyingReader struct {
+	io.Reader
+	beforeRead func()
+}
+
+func (r notifyingReader) Read(buffer []byte) (int, error) {
+	r.beforeRead()
+	return r.Reader.Read(buffer)
 }
 
 // openResponse sends one request. A response other than 2xx becomes a *Problem.
@@ -326,17 +357,19 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 		return nil, err
 	}
 	if response.StatusCode/100 == 2 {
+		c.recordLedgerSizeHeader(endpoint, response)
 		if request.protobuf != nil {
 			c.recordResponseType(endpoint, request.protobuf, response)
 		}
 		return response, nil
 	}
 	defer response.Body.Close()
-	return nil, readProblem(response)
+	return nil, readProblem(response, request.isInDoubt != nil)
 }
 
-// readProblem also describes responses that are no problem documents, such as a load balancer's.
-func readProblem(response *http.Response) error {
+// readProblem also describes responses that are no problem documents of a node, such as a load balancer's. Such a
+// response does not show that the node refused a submission, unless it says that the body was not read.
+func readProblem(response *http.Response, isSubmission bool) error {
 	body, readErr := io.ReadAll(io.LimitReader(response.Body, maxProblemSizeBytes))
 	problem := &Problem{}
 	decodeErr := json.Unmarshal(body, problem)
@@ -347,7 +380,7 @@ func readProblem(response *http.Response) error {
 	if readErr != nil && response.StatusCode != http.StatusRequestEntityTooLarge {
 		return fmt.Errorf("read the response with HTTP status %d: %w", response.StatusCode, readErr)
 	}
-	if decodeErr != nil || problem.Code == "" {
+	if decodeErr != nil || !strings.HasPrefix(problem.Type, ProblemTypePrefix) || problem.Status != response.StatusCode {
 		problem = &Problem{
 			Title:       http.StatusText(response.StatusCode),
 			Status:      response.StatusCode,
@@ -357,6 +390,8 @@ func readProblem(response *http.Response) error {
 		}
 		if response.StatusCode == http.StatusRequestEntityTooLarge {
 			problem.Code = CodeRequestTooLarge
+		} else {
+			problem.IsInDoubt = isSubmission
 		}
 	}
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {

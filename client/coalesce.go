@@ -60,7 +60,7 @@ type coalescedCall struct {
 	body []byte
 	// response is set before a nil is sent to done.
 	response []byte
-	// isInDoubt is set before anything is sent to done, if the group's request failed at another own node.
+	// isInDoubt is set before anything is sent to done, if a failed request of the group may have been stored.
 	isInDoubt bool
 	done      chan error
 }
@@ -200,6 +200,9 @@ func (g *coalescer) streamResults(calls []*coalescedCall) error {
 	request.body = append(request.body[:len(request.body)-1], "]}"...)
 	request.isInDoubt = new(bool)
 	response, err := g.client.openResponse(ctx, endpoint, request)
+	if err != nil {
+		request.recordFailure(err)
+	}
 	for _, call := range calls {
 		call.isInDoubt = *request.isInDoubt
 	}

@@ -23,12 +23,20 @@ func (r request) recordFailure(err error) {
 	}
 }
 
-// qualifyRefusal returns err, with IsInDoubt if it is a Problem and an earlier attempt at r may have been stored.
+// qualifyRefusal returns err, with IsInDoubt if it is a Problem and an attempt at r may have been stored.
 func (r request) qualifyRefusal(err error) error {
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && r.isInDoubt != nil && *r.isInDoubt {
 		return markInDoubt(problem)
 	}
 	return err
+}
+
+// qualifyResponses is qualifyRefusal for the results and the error of a bulk request.
+func qualifyResponses(responses []Result, err error, isInDoubt bool) ([]Result, error) {
+	for index := 0; isInDoubt && index < len(responses); index++ {
+		responses[index].Error = markInDoubt(responses[index].Error)
+	}
+	return responses, request{isInDoubt: &isInDoubt}.qualifyRefusal(err)
 }
 
 // markInDoubt returns a copy of problem with IsInDoubt, or nil for nil.

@@ -23,10 +23,7 @@ const (
 	eventIdleTimeout = 20 * time.Second
 	// minStableDuration is how long a connection without progress must deliver heartbeats to count as a success.
 	minStableDuration = 1500 * time.Millisecond
-	// failoverTurnDuration is how long a stream waits for one of several unverified nodes, whose heartbeats
-	// do not prove that it withholds no event.
-	failoverTurnDuration = 6 * time.Second
-	eventsPath           = "/v1/events"
+	eventsPath        = "/v1/events"
 )
 
 // EventQuery selects an event stream.
@@ -51,7 +48,7 @@ var errInvalidEvent = errors.New("invalid message in the event stream")
 // Event beside that error has the Cursor from which to resume.
 func (c *Client) StreamEvents(ctx context.Context, query EventQuery) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		stream := eventStream{client: c, query: query, yield: yield, tentative: map[operationKey]Event{}}
+		stream := eventStream{client: c, query: query, yield: yield, tentative: map[operationKey]Event{}, verifiers: map[int]*eventVerifier{}}
 		var err error
 		for err == nil {
 			monitor := &heartbeatMonitor{hasFailoverNodes: stream.canFailOver(), staleTime: stream.ownStaleTime}
@@ -136,24 +133,6 @@ func (s *eventStream) isOwnNodeBack() bool {
 	return currentAt != nil && currentAt.After(s.leftOwnNodeAt)
 }
 
-// findResponsiveSuccessor returns a channel that gets the index of the first failover node after currentIndex
-// that follows the ledger. It probes them until one does or ctx ends.
-func (c *Client) findResponsiveSuccessor(ctx context.Context, currentIndex int) <-chan int {
-	successor, failoverCount := make(chan int, 1), len(c.endpoints)-1
-	go func() {
-		for ticks := time.Tick(ownNodeProbeInterval); failoverCount > 1 && ctx.Err() == nil; <-ticks {
-			for offset := range failoverCount - 1 {
-				index := (currentIndex+offset)%failoverCount + 1
-				if _, err := c.fetchOnce(ctx, c.endpoints[index], request{path: "/readyz"}, failoverResponseTimeout); isCurrentProbe(err) {
-					successor <- index
-					return
-				}
-			}
-		}
-	}()
-	return successor
-}
-
 func isNodeBehindCursor(err error) bool {
 	problem, isProblem := errors.AsType[*Problem](err)
 	return isProblem && problem.Code == CodeNotFinal && problem.IsRetryable
@@ -179,6 +158,12 @@ type eventStream struct {
 	hasConnected, hasRetriedOwnNode bool
 	// tentative holds the tentative events that are neither final nor reversed.
 	tentative map[operationKey]Event
+	// verifiers has the progress at each unverified node, by endpoint index.
+	verifiers map[int]*eventVerifier
+	// turn is nil unless the stream is connected to an unverified node.
+	turn *failoverTurn
+	// interruptedTurnCount counts the turns since the last event that ended during a verification.
+	interruptedTurnCount int
 }
 
 // deliverEvent reports whether the consumer continues.
@@ -189,6 +174,10 @@ func (s *eventStream) deliverEvent(event Event) bool {
 		delete(s.tentative, key)
 	}
 	s.client.ledgerSize.recordOperation(&event.Operation)
+	if s.interruptedTurnCount = 0; s.turn != nil {
+		s.turn.pauseTimer()
+		defer s.turn.resumeTimer()
+	}
 	return s.yield(event, nil)
 }
 
@@ -208,7 +197,7 @@ func (s *eventStream) reverseTentativeEvents() bool {
 }
 
 // readConnection returns nil once the consumer stops.
-func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMonitor) error {
+func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMonitor) (err error) {
 	endpointIndex := s.endpointIndex
 	endpoint := s.client.endpoints[endpointIndex]
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -226,8 +215,9 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 		if !isValid {
 			return fmt.Errorf("cursor %.70q is not an event ID or a ledger position", s.query.Cursor)
 		}
-		verifier = &eventVerifier{client: s.client, endpoint: endpoint, member: s.query.Member, cursor: start}
-		values = url.Values{"cursor": {strconv.FormatUint(start.Position, 10)}, "member": {s.query.Member}}
+		verifier = cmp.Or(s.verifiers[endpointIndex], &eventVerifier{client: s.client, endpoint: endpoint})
+		s.verifiers[endpointIndex] = verifier
+		values = url.Values{"cursor": {strconv.FormatUint(verifier.resumeAt(start), 10)}, "member": {s.query.Member}}
 	}
 	response, err := s.client.openResponse(ctx, endpoint, request{path: eventsPath, query: values, protobuf: &protobufExchange{}})
 	if err != nil {
@@ -236,6 +226,8 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 	defer response.Body.Close()
 	if idleTimer.Stop(); verifier != nil {
 		verifier.member = s.client.resolveMemberName(ctx, s.query.Member)
+		s.turn = s.client.startFailoverTurn(ctx, endpointIndex, failoverTurnDuration<<min(s.interruptedTurnCount, 10), cancel)
+		defer func() { err = s.finishTurn(ctx, err) }()
 	}
 	body := timedReader{response.Body, idleTimer, monitor}
 	var readMessage messageReader
@@ -244,7 +236,6 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 	} else {
 		readMessage = newServerSentEventReader(body, verifier == nil)
 	}
-	var successor <-chan int
 	for {
 		message, err := readMessage()
 		switch {
@@ -262,15 +253,6 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 		if endpointIndex != 0 && s.isOwnNodeBack() {
 			return errFailoverEnded
 		}
-		if verifier != nil && monitor.readDuration >= failoverTurnDuration {
-			if successor == nil {
-				successor = s.client.findResponsiveSuccessor(ctx, endpointIndex)
-			}
-			if len(successor) > 0 {
-				s.endpointIndex = <-successor
-				return errFailoverTurnEnded
-			}
-		}
 	}
 }
 
@@ -285,7 +267,7 @@ func (s *eventStream) processMessage(ctx context.Context, message EventMessage, 
 	if verifier == nil {
 		s.client.refreshTrustRoot(ctx)
 	} else {
-		event, cursor, err = verifier.verifyMessage(ctx, event, s.query.Cursor)
+		event, cursor, err = verifier.verifyMessage(ctx, message, s.query.Cursor)
 		if err != nil || (verifier.separateDebit != nil && !s.deliverEvent(*verifier.separateDebit)) {
 			return false, err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 )
@@ -20,6 +21,10 @@ const (
 
 // errResponseTimeout is the failure of a node that stayed silent.
 var errResponseTimeout = errors.New("did not respond")
+
+func newResponseTimeoutError(endpoint Endpoint, timeout time.Duration) error {
+	return fmt.Errorf("%s %w within %s", endpoint.URL, errResponseTimeout, timeout)
+}
 
 // endpointSelector is one call's iteration over the endpoints. Other calls affect only where it starts, and
 // whether it skips an own node that is down.

@@ -203,7 +203,7 @@ func TestLookupMovesFromACutOffPrimaryToASecondaryThatCannotPay(t *testing.T) {
 	primary := startNodeWithRoutes(t, f.Nodes[0], map[string]http.HandlerFunc{"/v1/": holdRequest, "/readyz": respondWithProblem(http.StatusServiceUnavailable, client.CodeStalled, true)})
 	secondary := startNodeWithRoutes(t, f.Nodes[0], map[string]http.HandlerFunc{"/readyz": func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(http.StatusServiceUnavailable)
-		fmt.Fprint(writer, `{"status":503,"code":"unavailable","checkpoint":{"is_current":true}}`)
+		fmt.Fprint(writer, `{"type":"urn:lindqvist:problem:unavailable","status":503,"code":"unavailable","checkpoint":{"is_current":true}}`)
 	}})
 	node := must(client.New(client.Config{Node: primary, SecondaryNodes: []client.Endpoint{secondary}, MaxAttemptCount: 1}))
 	_, err := node.GetTransfer(f.ctx, "member-000", f.paid.ID, wait)

@@ -16,8 +16,19 @@ import (
 
 const minLedgerSizeParameter = "min_ledger_size"
 
-// monotonicPathPrefixes select the reads whose result would go back in time at a node that is behind.
-var monotonicPathPrefixes = []string{"/v1/accounts", "/v1/positions", "/v1/reservations", "/v1/transfers"}
+// LedgerSizeHeader holds the node's final ledger size at the start of a response under /v1.
+const LedgerSizeHeader = "Lindqvist-Ledger-Size"
+
+// nodePathPrefixes select the reads that describe a node, or that the client verifies, and so also work at a node that is behind.
+var nodePathPrefixes = []string{"/readyz", "/v1/status", "/v1/peers", "/v1/genesis", "/v1/governance/epochs", "/v1/backup", "/v1/tokens", "/v1/approvals"}
+
+// isMonotonicRead reports whether the result of r would go back in time at a node that is behind.
+func (r request) isMonotonicRead() bool {
+	hasPrefix := func(prefix string) bool { return strings.HasPrefix(r.path, prefix) }
+	// The receipt of a position never changes, and neither do the events after a cursor.
+	isImmutable := r.query.Has("position") || (r.path == eventsPath && r.query.Get("cursor") != CursorLatest)
+	return r.body == nil && r.method == "" && !isImmutable && !slices.ContainsFunc(nodePathPrefixes, hasPrefix)
+}
 
 // ledgerSizeTracker holds the greatest final ledger size that a result of the client has implied.
 type ledgerSizeTracker struct{ size atomic.Uint64 }
@@ -61,15 +72,21 @@ func (t *ledgerSizeTracker) recordResponse(response any) {
 	}
 }
 
+// recordLedgerSizeHeader covers what a response implies without stating a position, such as a returned amount.
+func (c *Client) recordLedgerSizeHeader(endpoint Endpoint, response *http.Response) {
+	size, err := strconv.ParseUint(response.Header.Get(LedgerSizeHeader), 10, 64)
+	if err == nil && c.isTrusted(max(0, slices.Index(c.endpoints, endpoint))) { // A secondary node has no index.
+		c.ledgerSize.raiseSize(size)
+	}
+}
+
 // sendRequest is sendHTTPRequest, except that a node refuses a read unless it has every entry that the client has seen.
 func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request request) (*http.Response, error) {
 	if request.protobuf != nil && request.body != nil {
 		return c.sendProtobufRequest(ctx, endpoint, request)
 	}
 	size := c.ledgerSize.size.Load()
-	hasPrefix := func(prefix string) bool { return strings.HasPrefix(request.path, prefix) }
-	// The receipt of a position never changes.
-	if size == 0 || request.body != nil || !slices.ContainsFunc(monotonicPathPrefixes, hasPrefix) || request.query.Has("position") {
+	if size == 0 || !request.isMonotonicRead() {
 		return c.sendHTTPRequest(ctx, endpoint, request)
 	}
 	bounded := request

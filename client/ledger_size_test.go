@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"fmt"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"testing"
 
@@ -23,9 +25,12 @@ func TestBalanceDoesNotGoBackwardAfterAFailover(t *testing.T) {
 	})
 	var node *client.Client
 	for name, observeTransfer := range map[string]func(){
-		"balance": func() { must(node.GetAccount(t.Context(), "member-000", "usd")) },
-		"look-up": func() { must(node.GetTransfer(t.Context(), "member-000", transfer.ID.String(), client.Options{})) },
-		"event":   func() { readFirstEvent(t.Context(), node, client.EventQuery{}) },
+		"balance":       func() { must(node.GetAccount(t.Context(), "member-000", "usd")) },
+		"look-up":       func() { must(node.GetTransfer(t.Context(), "member-000", transfer.ID.String(), client.Options{})) },
+		"event":         func() { readFirstEvent(t.Context(), node, client.EventQuery{}) },
+		"receipt":       func() { must(node.GetReceipt(t.Context(), "member-000", transfer.ID.String(), client.Options{})) },
+		"network":       func() { must(node.GetNetwork(t.Context())) },
+		"binary ledger": func() { must(node.ReadBinaryLedger(t.Context(), 0, 1)) },
 	} {
 		active.Store(ahead.Nodes[0])
 		node = must(client.New(client.Config{Node: endpoint, MaxAttemptCount: 1}))
@@ -38,12 +43,45 @@ func TestBalanceDoesNotGoBackwardAfterAFailover(t *testing.T) {
 	require.Equal(t, "999999.00", must(node.GetAccount(t.Context(), "member-000", "usd")).Balance)
 }
 
+func TestEveryReadOfTheLedgerStatesTheSeenSize(t *testing.T) {
+	t.Parallel()
+	ledger, ctx := apitest.NewLedger(t, 1), t.Context()
+	ledger.CommitOperations(protocoltest.NewTransfer(1, 0, 1, 100, 0))
+	queries := make(chan url.Values, 2)
+	node := must(client.New(client.Config{Node: startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {
+		queries <- request.URL.Query()
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})}))
+	must(node.GetStatus(ctx))
+	<-queries
+	for name, read := range map[string]func(){
+		"ledger":     func() { must(node.ReadLedger(ctx, client.LedgerQuery{})) },
+		"network":    func() { must(node.GetNetwork(ctx)) },
+		"governance": func() { must(node.GetGovernance(ctx)) },
+		"offers":     func() { must(node.ReadAcceptedOffers(ctx, "")) },
+		"latest":     func() { readFirstEvent(ctx, node, client.EventQuery{Cursor: client.CursorLatest}) },
+	} {
+		read()
+		require.Equal(t, "1", (<-queries).Get("min_ledger_size"), name)
+		require.Empty(t, queries, "the node refused the parameter of %s", name)
+	}
+}
+
+func TestFailoverNodeCannotRaiseTheSeenSize(t *testing.T) {
+	f := newFailoverFixture(t)
+	node := newFailoverClient(t, f.Ledger, map[string]http.HandlerFunc{"/v1/transfers/{debtor}/{id}": func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Lindqvist-Ledger-Size", "1000000")
+		fmt.Fprint(writer, `{"status":"final"}`)
+	}})
+	require.Equal(t, client.StatusFinal, must(node.GetTransfer(f.ctx, "member-000", f.paid.ID, wait)).Status)
+}
+
 func TestReadOmitsMinLedgerSizeAtANodeOfRelease030(t *testing.T) {
 	ledger := apitest.NewLedger(t, 1)
 	ledger.CommitOperations(protocoltest.NewTransfer(1, 0, 1, 100, 0))
 	endpoint := startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Has("min_ledger_size") {
-			http.Error(writer, `{"status": 400, "code": "invalid_field", "field": "min_ledger_size"}`, http.StatusBadRequest)
+			http.Error(writer, `{"type":"urn:lindqvist:problem:invalid_field", "status": 400, "code": "invalid_field", "field": "min_ledger_size"}`, http.StatusBadRequest)
 			return
 		}
 		ledger.Nodes[0].Handler.ServeHTTP(writer, request)

@@ -10,15 +10,17 @@ import (
 // the next one waits until the earlier transfers have positions.
 func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []TransferRequest, options Options) ([]Result, error) {
 	results := make([]Result, len(transfers))
+	isInDoubt := false // A request that was then split may have been stored.
 	for start, maxItemCount := 0, MaxBulkTransferCount; start < len(transfers); {
 		end := min(len(transfers), start+maxItemCount)
 		options.Wait, options.SkipDecisions = end < len(transfers), true
 		err := c.repeatWholeRequest(ctx, results[start:end], options, func([]int) ([]Result, error) {
-			return postBulk(ctx, c, "transfers", transfers[start:end], options)
+			responses, err := postBulk(ctx, c, "transfers", transfers[start:end], options)
+			return qualifyResponses(responses, err, isInDoubt)
 		})
 		switch {
 		case HasCode(err, CodeRequestTooLarge) && end-start > 1:
-			maxItemCount = (end - start + 1) / 2
+			maxItemCount, isInDoubt = (end-start+1)/2, mayHaveStored(err)
 		case err != nil || slices.ContainsFunc(results[start:end], func(result Result) bool { return result.Error != nil && result.Error.IsRetryable }):
 			return results, err
 		default:

@@ -34,6 +34,9 @@ const (
 	CodeInternalError      = "internal_error"
 )
 
+// ProblemTypePrefix precedes the code in the Type of every problem that a node sends.
+const ProblemTypePrefix = "urn:lindqvist:problem:"
+
 // Problem is an RFC 9457 error. It says nothing about an earlier attempt with the same ID.
 type Problem struct {
 	Type              string        `json:"type" proto:"1"`
@@ -48,7 +51,7 @@ type Problem struct {
 	Checkpoint        *Checkpoint   `json:"checkpoint,omitzero" proto:"10" doc:"The checkpoint up to which the node searched."`
 	AvailableFrom     *HistoryStart `json:"available_from,omitzero" proto:"11" doc:"Where the node's history continues after the pruned range."`
 	Position          *uint64       `json:"position,omitzero" proto:"12" doc:"The final position of an operation whose entry is pruned."`
-	// IsInDoubt is set by the client if an earlier attempt of the same call may have been stored, and so may still pay,
+	// IsInDoubt is set by the client if any attempt of the same call may have been stored, and so may still pay,
 	// or if the ID has an entry at Position, whose outcome the node lacks.
 	IsInDoubt bool `json:"-"`
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,18 @@ var ErrUnverified = errors.New("unverified response of a failover node")
 // newUnverifiedError does not wrap cause, so that no caller takes a failover node's Problem as fact.
 func newUnverifiedError(endpoint Endpoint, cause error) error {
 	return fmt.Errorf("%w at %s: %s", ErrUnverified, endpoint.URL, cause.Error())
+}
+
+// errPartlyVerified ends a verification that proved some results before it failed. The call keeps those, and continues at the next node.
+var errPartlyVerified = errors.New("the node proved only some results")
+
+// verifyWithin gives all requests of verify one timeout.
+func (c *Client) verifyWithin(ctx context.Context, endpoint Endpoint, timeout time.Duration, verify func(context.Context) error) error {
+	c.listKnownEpochs(ctx) // The wait for other nodes' epochs does not count toward the timeout.
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, newResponseTimeoutError(endpoint, timeout))
+	defer cancel()
+	// A verifier takes a failed request for a memo as an unreadable memo, so its success after the timeout proves less.
+	return cmp.Or(verify(ctx), context.Cause(ctx))
 }
 
 func (c *Client) isTrusted(endpointIndex int) bool {
@@ -168,11 +181,15 @@ func (c *Client) verifyReceipt(ctx context.Context, encoded []byte, debtor, id s
 	if err != nil {
 		return provenEntry{}, fmt.Errorf("invalid receipt: %w", err)
 	}
+	if ctx.Err() != nil { // The list of epochs may be incomplete.
+		return provenEntry{}, context.Cause(ctx)
+	}
 	operation, err := codec.Decode(document.Proof.Operation, protocol.ReadOperation)
 	parsedID, idErr := uuid.Parse(strings.TrimSpace(id)) // A ClrSysRef has no hyphens.
 	if err != nil || idErr != nil || operation.ID != parsedID || (document.Debtor != debtor && document.Debtor != c.resolveMemberName(ctx, debtor)) {
 		return provenEntry{}, fmt.Errorf("the receipt is for %s/%s, expected %s/%s", document.Debtor, document.ID, debtor, id)
 	}
+	c.ledgerSize.raiseSize(*cmp.Or(document.DecisionPosition, &document.Position) + 1)
 	return provenEntry{Document: document, entry: ledger.Entry{Position: document.Position, Operation: &operation, Outcome: document.Proof.Outcome}}, nil
 }
 

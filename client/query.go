@@ -41,7 +41,7 @@ func (c *Client) GetReceipt(ctx context.Context, debtor, id string, options Opti
 			return nil, err
 		}
 	}
-	return fetchResponse(ctx, c, request, keepBody, func(_ context.Context, _ Endpoint, encoded *[]byte) error {
+	return fetchResponse(ctx, c, request, keepBody, func(ctx context.Context, _ Endpoint, encoded *[]byte) error {
 		proven, err := c.verifyReceipt(ctx, *encoded, debtor, id)
 		if err != nil {
 			return err

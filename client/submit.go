@@ -176,8 +176,9 @@ func (c *Client) SubmitBatch(ctx context.Context, batch SignedBatch, options Opt
 	if err != nil {
 		return nil, fmt.Errorf("decode signed batch: %w", err)
 	}
+	outcomes := make([]*Operation, len(decoded.Operations))
 	verify := func(ctx context.Context, endpoint Endpoint, response *Results) error {
-		return c.verifyBatchResults(ctx, endpoint, response.Results, decoded, options.OmitMemos)
+		return c.verifyBatchResults(ctx, endpoint, response.Results, outcomes, decoded, options.OmitMemos)
 	}
 	results := make([]Result, len(decoded.Operations))
 	endpoints, isRepeat := c.newEndpointSelector(true), false
@@ -208,8 +209,10 @@ func (c *Client) fetchResults(ctx context.Context, request request, itemCount in
 	if err != nil {
 		return nil, err
 	}
-	for index := 0; index < len(response.Results) && *request.isInDoubt; index++ {
-		response.Results[index].Error = markInDoubt(response.Results[index].Error)
+	for index, result := range response.Results {
+		if *request.isInDoubt || result.mayBeStored() {
+			response.Results[index].Error = markInDoubt(result.Error)
+		}
 	}
 	return response.Results, checkResults(response.Results, itemCount)
 }

@@ -3,11 +3,13 @@ package client_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
@@ -62,4 +64,45 @@ func TestDecisionEventOfAnotherNodeSaysWhetherItsMemoIsMissing(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFailoverNodeCannotPassOffItsOwnCancellation(t *testing.T) {
+	f := newFailoverFixture(t)
+	transfer := newTransfer("")
+	signer := must(client.NewSigner(must(f.Nodes[0].Client.GetNetwork(f.ctx)), "member-000", getPaymentKey(0)))
+	must(f.Nodes[2].Client.CancelOperation(f.ctx, client.CancellationRequest{ID: transfer.ID}, wait))
+	node := newFailoverClient(t, f.Ledger, map[string]http.HandlerFunc{
+		"/v1/batches": respondWithText(`{"results":[{"debtor":"member-002","id":%q,"status":"rejected"}]}`, transfer.ID),
+	})
+	_, err := node.SubmitBatch(f.ctx, must(signer.SignTransfers(transfer))[0], wait)
+	assertUnverified(t, "differs from the signed operation", err)
+}
+
+func TestIllFormedOperationDoesNotBlockTheStreamOfItsCreditor(t *testing.T) {
+	t.Parallel()
+	ledger := apitest.NewLedger(t, 3)
+	for index, kind := range []protocol.OperationKind{protocol.KindRedeem, protocol.KindCancellation, protocol.KindFence} {
+		operation := protocoltest.NewTransfer(uint64(index+1), 0, 1, 1, 0)
+		operation.Kind = kind
+		entry := ledger.CommitOperations(operation)[0]
+		query := client.EventQuery{Member: "member-001", Cursor: formatPosition(&entry.Position)}
+		expected := readFirstEvent(t.Context(), ledger.Nodes[1].Client, query)
+		actual := readFirstEvent(t.Context(), newFailoverClient(t, ledger, nil), query)
+		require.Equal(t, []any{client.EventRejection, expected.Cursor}, []any{actual.Event, actual.Cursor}, kind)
+	}
+}
+
+func TestEventOfAReservationDoesNotShowItsLaterRefusal(t *testing.T) {
+	f := newFailoverFixture(t)
+	creditor, transfer := f.Nodes[1].Client, newTransfer("")
+	must(creditor.SetAccountPolicy(f.ctx, client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: "require_acceptance"}, wait))
+	transfer.SettleBy = f.GetTime().Add(10 * time.Minute)
+	reserved := must(f.Nodes[0].Client.SubmitTransfer(f.ctx, transfer, client.Options{Wait: true, SkipDecisions: true}))
+	refusal := must(creditor.RefuseTransfer(f.ctx, client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: transfer.ID, Reason: "AC04"}, wait))
+	must(f.Nodes[2].Client.GetTransfer(f.ctx, refusal.Debtor, refusal.ID, wait))
+	query := client.EventQuery{Member: "member-000", Cursor: formatPosition(reserved.Position)}
+	expected := readFirstEvent(f.ctx, f.Nodes[0].Client, query)
+	require.False(t, expected.SettleBy.IsZero())
+	expected.OmitsUnprovenFields = true
+	require.Equal(t, expected, readFirstEvent(f.ctx, newFailoverClient(t, f.Ledger, nil), query))
 }

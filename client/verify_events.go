@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/bits"
@@ -22,14 +23,18 @@ const skippedEntriesPerPage = 10_000
 
 var logRangeFactory = compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
 
-// eventVerifier checks one connection to a failover node. A receipt proves each event, and the entries
+// eventVerifier checks the connections of one stream to one failover node. A receipt proves each event, and the entries
 // between two events prove that none was omitted (journal/decisions/api/failover-verification.md).
 type eventVerifier struct {
 	client   *Client
 	endpoint Endpoint
 	member   string
 	cursor   memberevent.Cursor
-	// prefix holds the Merkle nodes of the entries before the cursor. It is nil before the first event.
+	// scannedPosition is that of the node's latest heartbeat. The next connection starts there, so that a long scan
+	// completes over several turns. The entries that it skips are verified like any others.
+	scannedPosition uint64
+	// prefix holds the Merkle nodes of the entries before the cursor, and of the skipped entries that the node has sent since.
+	// It is nil before the first event.
 	prefix *compact.Range
 	// logFormat is that of the latest receipt.
 	logFormat protocol.LogFormat
@@ -37,16 +42,28 @@ type eventVerifier struct {
 	separateDebit *Event
 }
 
+// resumeAt takes the stream's cursor, and returns the position at which the next connection starts.
+func (v *eventVerifier) resumeAt(cursor memberevent.Cursor) uint64 {
+	if v.cursor != cursor {
+		v.cursor, v.prefix = cursor, nil
+	}
+	return max(cursor.Position, v.scannedPosition)
+}
+
 // verifyMessage returns the proven event and the cursor after it. A heartbeat has no event and proves
 // nothing, so it leaves the cursor at previousCursor.
-func (v *eventVerifier) verifyMessage(ctx context.Context, claimed *Event, previousCursor string) (_ *Event, cursor string, _ error) {
+func (v *eventVerifier) verifyMessage(ctx context.Context, message EventMessage, previousCursor string) (_ *Event, cursor string, _ error) {
+	claimed := message.Event
 	v.separateDebit = nil
+	if scanned, isValid := memberevent.ParseCursor(message.Cursor); isValid && claimed == nil {
+		v.scannedPosition = scanned.Position
+	}
 	// The reservation that follows such a debit proves both. Release 0.2.0 sends only that.
 	if claimed == nil || (claimed.Event == EventDebit && claimed.Status == StatusReserved && claimed.Debtor == claimed.Creditor) {
 		return nil, previousCursor, nil
 	}
 	event, err := v.verifyEvent(ctx, claimed)
-	if err != nil {
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil { // An interrupted request for a memo is no error of verifyEvent.
 		return nil, "", newUnverifiedError(v.endpoint, err)
 	}
 	return event, event.Cursor, nil
@@ -68,14 +85,8 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 		return nil, fmt.Errorf("cursor %s belongs to another ledger than %s", v.cursor, ledgerID)
 	}
 	operation := proven.entry.Operation
-	counterparty := proven.Creditor
-	if operation.Kind == protocol.KindAcceptance {
-		counterparty = proven.OriginalDebtor
-	} else if operation.GetCounterparty() == operation.Member { // The creditor of a cancelled attempt has no event.
-		counterparty = proven.Debtor
-	}
-	member, isParty := map[string]protocol.MemberIndex{counterparty: operation.Creditor, proven.Debtor: operation.Member}[v.member]
-	if !isParty || !memberevent.IsEvent(proven.entry, member) || proven.Position < v.cursor.Position {
+	member, isMember := proven.FindMemberIndex(v.member)
+	if !isMember || !memberevent.IsEvent(proven.entry, member) || proven.Position < v.cursor.Position {
 		return nil, fmt.Errorf("the entry at position %d is no event of %s from position %d on", proven.Position, v.member, v.cursor.Position)
 	}
 	v.logFormat = proven.GetLogFormat()
@@ -92,7 +103,8 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 	v.cursor.AdvanceTo(proven.Position + 1)
 	event := &Event{Event: EventType(memberevent.ClassifyEntry(proven.entry, member)), Cursor: v.cursor.String(), Operation: proven.describeOperation()}
 	if proven.entry.Outcome == protocol.OutcomeReserved { // Its decision is a later event.
-		event.Status, event.Reason, event.ReasonDetail, event.Details = StatusReserved, "", "", Details{RetryOf: event.RetryOf, Label: event.Label}
+		event.Status, event.Reason, event.ReasonDetail, event.RetryID = StatusReserved, "", "", ""
+		event.DecisionPosition, event.DecisionTime = nil, time.Time{}
 	}
 	if memberevent.HasSeparateDebit(proven.entry) && !debitCursor.IsDebitSent {
 		debitCursor.IsDebitSent = true
@@ -134,6 +146,7 @@ func (v *eventVerifier) verifySkippedEntries(ctx context.Context, member protoco
 		err = v.appendSkippedPage(ctx, member, int(min(expected.End()-v.prefix.End(), skippedEntriesPerPage)))
 	}
 	if err == nil && !v.prefix.Equal(expected) {
+		v.prefix = nil
 		err = fmt.Errorf("the entries from position %d to %d do not match the certified log", v.cursor.Position, expected.End())
 	}
 	return err
@@ -176,6 +189,7 @@ func (v *eventVerifier) appendSkippedPage(ctx context.Context, member protocol.M
 	})
 	for index := 0; err == nil && index < entryCount; index++ {
 		if memberevent.IsEvent(ledger.Entry{Operation: &operations[index], Outcome: outcomes[index]}, member) {
+			v.scannedPosition = 0
 			return fmt.Errorf("the stream omitted the event at position %d", v.prefix.End())
 		}
 		err = v.appendLeaf(&operations[index], outcomes[index], slots[index])

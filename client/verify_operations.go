@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,8 +35,9 @@ func (c *Client) verifyLookup(ctx context.Context, endpoint Endpoint, operation 
 	return err
 }
 
-// verifyBatchResults is verifyLookup for each result, and also requires the content that was signed.
-func (c *Client) verifyBatchResults(ctx context.Context, endpoint Endpoint, results []Result, batch *protocol.Batch, omitMemos bool) error {
+// verifyBatchResults is verifyLookup for each result, and also requires the content that was signed. outcomes holds, by index,
+// the terminal states that the call has proven, so that the nodes' turns add up for a batch whose receipts take longer than one.
+func (c *Client) verifyBatchResults(ctx context.Context, endpoint Endpoint, results []Result, outcomes []*Operation, batch *protocol.Batch, omitMemos bool) error {
 	if err := checkResults(results, len(batch.Operations)); err != nil {
 		return err
 	}
@@ -44,12 +46,26 @@ func (c *Client) verifyBatchResults(ctx context.Context, endpoint Endpoint, resu
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentReceiptCount)
+	var hasNewOutcome atomic.Bool
 	for index := range results {
+		if outcomes[index] != nil {
+			results[index] = Result{Operation: outcomes[index]}
+			continue
+		}
 		group.Go(func() error {
-			return c.verifyBatchResult(ctx, endpoint, results[index], batch.Operations[index], omitMemos)
+			err := c.verifyBatchResult(ctx, endpoint, results[index], batch.Operations[index], omitMemos)
+			if operation := results[index].Operation; err == nil && ctx.Err() == nil && operation != nil && operation.Status.IsTerminal() {
+				outcomes[index] = operation
+				hasNewOutcome.Store(true)
+			}
+			return err
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	if err != nil && hasNewOutcome.Load() {
+		return fmt.Errorf("%w: %w", errPartlyVerified, err)
+	}
+	return err
 }
 
 func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, result Result, signed protocol.Operation, omitMemos bool) error {
@@ -79,8 +95,11 @@ func (c *Client) verifyBatchResult(ctx context.Context, endpoint Endpoint, resul
 	return nil
 }
 
-// hasSignedContent reports whether executed, which has the key of signed, is an attempt of it or a cancellation.
+// hasSignedContent reports whether executed is an attempt of signed, or the cancellation of its member's ID.
 func hasSignedContent(executed *protocol.Operation, signed protocol.Operation) bool {
+	if executed.GetKey() != signed.GetKey() {
+		return false
+	}
 	signed.ExpiresAtMs = executed.ExpiresAtMs // Attempts of one ID differ in their expiry and predecessor.
 	signed.SetPredecessor(executed.GetPredecessor())
 	return executed.Kind == protocol.KindCancellation || bytes.Equal(signed.AppendCore(nil), executed.AppendCore(nil))

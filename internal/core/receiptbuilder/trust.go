@@ -2,6 +2,7 @@ package receiptbuilder
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -17,6 +18,12 @@ func (d *Document) ListStatements() (statements []protocol.Statement) {
 
 // GetLogFormat returns the format of the log up to the checkpoint of a verified receipt.
 func (d *Document) GetLogFormat() protocol.LogFormat { return d.chain.getLogFormat() }
+
+// FindMemberIndex returns the index of the member with name in the epoch of a verified receipt's certificate.
+func (d *Document) FindMemberIndex(name string) (_ protocol.MemberIndex, isFound bool) {
+	index := slices.IndexFunc(d.chain.names.Members, func(member *protocol.Member) bool { return member.Name == name })
+	return protocol.MemberIndex(index), index >= 0
+}
 
 // EncodeNames returns the member names and the currencies with which a verified receipt describes its entry. Both
 // are only ever appended, so those of a genuine receipt are a prefix of a later one's.

@@ -103,7 +103,7 @@ func (c *fakeCluster) newHandler(member string) http.Handler {
 }
 
 func newFailure(status int, code string) client.Result {
-	return client.Result{Error: &client.Problem{Status: status, Code: code, IsRetryable: code == client.CodeOverloaded}}
+	return client.Result{Error: &client.Problem{Type: client.ProblemTypePrefix + code, Status: status, Code: code, IsRetryable: code == client.CodeOverloaded}}
 }
 
 func (c *fakeCluster) getCheckpoint() client.Checkpoint {
@@ -125,7 +125,7 @@ func (c *fakeCluster) submitTransfer(member string, transfer client.TransferRequ
 	case isRepeat && entry.Amount != transfer.Amount:
 		return newFailure(http.StatusConflict, client.CodeIDConflict)
 	case isRepeat && c.prunesRepeats:
-		return client.Result{Error: &client.Problem{Status: http.StatusGone, Code: client.CodeHistoryPruned, Position: entry.Position}}
+		return client.Result{Error: &client.Problem{Type: client.ProblemTypePrefix + client.CodeHistoryPruned, Status: http.StatusGone, Code: client.CodeHistoryPruned, Position: entry.Position}}
 	case isRepeat:
 		return client.Result{Operation: &entry.Operation}
 	case c.refusesSome && c.requestCount%10 == 0:
@@ -176,7 +176,7 @@ func (c *fakeCluster) streamEvents(writer http.ResponseWriter, request *http.Req
 	c.mutex.Unlock()
 	if c.prunesEvents && member == "member-002" && position == 0 {
 		writer.WriteHeader(http.StatusGone)
-		_ = json.MarshalWrite(writer, client.Problem{Status: http.StatusGone, Code: client.CodeHistoryPruned, AvailableFrom: &client.HistoryStart{Position: 1 << 20}})
+		_ = json.MarshalWrite(writer, client.Problem{Type: client.ProblemTypePrefix + client.CodeHistoryPruned, Status: http.StatusGone, Code: client.CodeHistoryPruned, AvailableFrom: &client.HistoryStart{Position: 1 << 20}})
 		return
 	}
 	for _, entry := range entries {

@@ -35,7 +35,7 @@ func TestBackupIsRetriedWhileTheNodeIsSyncing(t *testing.T) {
 				case test.firstCode == "":
 					panic(http.ErrAbortHandler)
 				default:
-					http.Error(writer, fmt.Sprintf(`{"code": %q}`, test.firstCode), http.StatusServiceUnavailable)
+					http.Error(writer, fmt.Sprintf(`{"type":"urn:lindqvist:problem:%[1]s", "status": 503, "code": %[1]q}`, test.firstCode), http.StatusServiceUnavailable)
 				}
 			}))
 			defer server.Close()

@@ -8,6 +8,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/lindqvist-cooperative/ledger/client"
 )
 
 const (
@@ -137,7 +139,9 @@ func (p *page) addRoute(route route, useCounts map[parameter]int) {
 	addItem("Request", formatContent(route.RequestBody))
 	addItem("Response", formatContent(response))
 	for _, name := range slices.Sorted(maps.Keys(response.Headers)) {
-		addItem("Response header "+formatCode(name), response.Headers[name].Description)
+		if name != client.LedgerSizeHeader { // The common parameters describe it.
+			addItem("Response header "+formatCode(name), response.Headers[name].Description)
+		}
 	}
 	addItem(formatLink("Common parameters", "Common parameters"), strings.Join(commonNames, ", "))
 	p.addBlock("%s", strings.Join(items, "\n"))

@@ -242,7 +242,8 @@ func (e *eventStream) sendReversals(ctx context.Context, head statestore.Head, c
 func (e *eventStream) sendTentativeEntries(ctx context.Context, eventType client.EventType, diff *ledger.Diff) {
 	var entries []ledger.Entry
 	for entry := range diff.GetEntries() {
-		if entry.Operation.Kind != protocol.KindExpiryMarker && memberevent.IsEvent(entry, e.member) {
+		// An expiry is never announced, because the client of release 0.3.0 would reverse it after its final event.
+		if memberevent.IsEvent(entry, e.member) && client.EventType(memberevent.ClassifyEntry(entry, e.member)) != client.EventExpiry {
 			entries = append(entries, entry)
 		}
 	}

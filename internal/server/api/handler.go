@@ -157,6 +157,9 @@ func (s *server) dispatchRequest(writer *httpserver.BoundedWriter, request *http
 		defer s.releaseRequest(route.class, token)
 		writer.IsAdmitted, writer.IsMetered = true, route.class == classHistory || route.class == classEvents
 	}
+	if route.hasLedgerSizeHeader() {
+		writer.CompleteHeader = s.setLedgerSizeHeader
+	}
 	err = s.callHandler(writer, request, route, token)
 	if token != nil {
 		s.logHandlerDenial(request, err)

@@ -3,6 +3,8 @@ package api
 import (
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -15,7 +17,7 @@ import (
 const ledgerSizeWaitTimeout = time.Second
 
 var minLedgerSizeParameter = queryParameter{"min_ledger_size", huma.TypeInteger,
-	"A ledger size that the caller has seen at any node. A node that does not reach it within a second responds with 503."}
+	"A ledger size that the caller has seen at any node, for example in the header `Lindqvist-Ledger-Size` of any response. A node that does not reach it within a second responds with 503."}
 
 // addMinLedgerSize gives minLedgerSizeParameter to each of routes that reads the ledger.
 func (s *queryService) addMinLedgerSize(routes []route) []route {
@@ -32,6 +34,15 @@ func (s *queryService) addMinLedgerSize(routes []route) []route {
 		}
 	}
 	return routes
+}
+
+var ledgerSizeHeader = headerField{client.LedgerSizeHeader, huma.TypeInteger, "The node's ledger size at the start of the response, for `min_ledger_size`."}
+
+func (r *route) hasLedgerSizeHeader() bool { return strings.HasPrefix(r.path, "/v1/") }
+
+// setLedgerSizeHeader runs after the handler's reads, so the size covers every response that is not streamed.
+func (s *queryService) setLedgerSizeHeader(header http.Header) {
+	header.Set(client.LedgerSizeHeader, strconv.FormatUint(s.Store.GetHead().Checkpoint.LedgerSize, 10))
 }
 
 func (s *queryService) waitForLedgerSize(request *http.Request) error {

@@ -165,10 +165,14 @@ func describeRoute(registry huma.Registry, route route) *huma.Operation {
 	for _, mediaType := range route.otherMediaTypes {
 		content[mediaType] = &huma.MediaType{Schema: &huma.Schema{Type: huma.TypeString}}
 	}
+	headers := route.responseHeaders
+	if route.hasLedgerSizeHeader() {
+		headers = append(slices.Clip(headers), ledgerSizeHeader)
+	}
 	operation := &huma.Operation{
 		OperationID: route.id, Method: route.method, Path: route.path, Summary: route.summary,
 		Responses: map[string]*huma.Response{
-			"200":     {Description: http.StatusText(http.StatusOK), Headers: describeHeaders(route.responseHeaders), Content: content},
+			"200":     {Description: http.StatusText(http.StatusOK), Headers: describeHeaders(headers), Content: content},
 			"default": {Description: "An RFC 9457 problem.", Headers: describeHeaders(problemHeaders), Content: describeContent(problemContentType[0], client.Problem{})},
 		},
 	}

@@ -12,7 +12,7 @@ const RetryAfterSeconds = 1
 
 // NewProblem returns an RFC 9457 problem that is not retryable.
 func NewProblem(status int, code, format string, arguments ...any) *client.Problem {
-	return &client.Problem{Type: "urn:lindqvist:problem:" + code, Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}
+	return &client.Problem{Type: client.ProblemTypePrefix + code, Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
 // NewRefusal returns a retryable problem.

@@ -80,6 +80,8 @@ type BoundedWriter struct {
 	IsAdmitted, IsMetered bool
 	isFinished            bool
 	deadline              time.Time
+	// CompleteHeader, unless nil, is called once before the header is sent.
+	CompleteHeader func(http.Header)
 }
 
 // WrapWriter returns writer itself if it is a BoundedWriter.
@@ -111,7 +113,21 @@ func (w *BoundedWriter) isCounted(sizeBytes int) bool {
 	return w.Connection != nil && (!w.IsAdmitted || (!w.IsMetered && sizeBytes > bufferedSizeBytes))
 }
 
+func (w *BoundedWriter) prepareHeader() {
+	if w.CompleteHeader != nil {
+		w.CompleteHeader(w.Header())
+		w.CompleteHeader = nil
+	}
+}
+
+// WriteHeader implements http.ResponseWriter.
+func (w *BoundedWriter) WriteHeader(status int) {
+	w.prepareHeader()
+	w.ResponseWriter.WriteHeader(status)
+}
+
 func (w *BoundedWriter) Write(data []byte) (int, error) {
+	w.prepareHeader()
 	w.refreshDeadline()
 	if w.isCounted(len(data)) {
 		defer w.Connection.endWrite(w.Connection.beginWrite(len(data)))
@@ -121,6 +137,7 @@ func (w *BoundedWriter) Write(data []byte) (int, error) {
 
 // FlushError serves http.ResponseController.
 func (w *BoundedWriter) FlushError() error {
+	w.prepareHeader()
 	w.refreshDeadline()
 	if w.isCounted(0) {
 		defer w.Connection.endWrite(w.Connection.beginWrite(0))

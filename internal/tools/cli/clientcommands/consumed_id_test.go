@@ -9,7 +9,7 @@ import (
 )
 
 func TestIDWhoseEntryIsInAGapIsNotReportedAsRefused(t *testing.T) {
-	const problem = `{"status": 410, "code": "history_pruned", "retryable": false, "position": 7}`
+	const problem = `{"type":"urn:lindqvist:problem:history_pruned", "status": 410, "code": "history_pruned", "retryable": false, "position": 7}`
 	ledger := startLedger(t, 1)
 	ledger.StartFinalizing()
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {

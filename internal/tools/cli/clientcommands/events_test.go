@@ -45,7 +45,7 @@ func TestEventsThatStartsInAGapWaitsForTheBackfill(t *testing.T) {
 		}
 		writer.Header().Set("Content-Type", "application/problem+json")
 		writer.WriteHeader(http.StatusGone)
-		fmt.Fprintf(writer, `{"status":410,"code":"history_pruned","detail":"pruned","retryable":%t}`, cursor == "7")
+		fmt.Fprintf(writer, `{"type":"urn:lindqvist:problem:history_pruned","status":410,"code":"history_pruned","detail":"pruned","retryable":%t}`, cursor == "7")
 	})
 	output, err := runCommand(t, "events --json --cursor 7 --count 1")
 	require.NoError(t, err)

@@ -17,7 +17,7 @@ func TestRefusalAfterAStoredAttemptLeavesTheOutcomeUnknown(t *testing.T) {
 	for _, code := range []string{"limit_exceeded", "approval_required"} {
 		refuse := func(writer http.ResponseWriter, _ *http.Request) {
 			writer.WriteHeader(http.StatusForbidden)
-			fmt.Fprintf(writer, `{"status":403,"code":%q}`, code)
+			fmt.Fprintf(writer, `{"type":"urn:lindqvist:problem:%[1]s","status":403,"code":%[1]q}`, code)
 		}
 		for _, isResponseLost := range []bool{false, true} {
 			var requestCount atomic.Int64

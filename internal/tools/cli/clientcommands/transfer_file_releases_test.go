@@ -63,7 +63,7 @@ func sendHalf(t *testing.T, ledger *apitest.Ledger, released releasedCommand, li
 					t.Error(err)
 				}
 				writer.WriteHeader(http.StatusForbidden)
-				fmt.Fprint(writer, `{"status": 403, "code": "limit_exceeded"}`)
+				fmt.Fprint(writer, `{"type":"urn:lindqvist:problem:limit_exceeded", "status": 403, "code": "limit_exceeded"}`)
 				return
 			}
 		}

@@ -251,7 +251,7 @@ func TestTokenWithoutReadMemosContinuesItsFile(t *testing.T) {
 
 func TestRefusalAfterALostResponseIsUnknown(t *testing.T) {
 	t.Parallel()
-	const refusal = `{"status": 403, "code": "limit_exceeded"}`
+	const refusal = `{"type":"urn:lindqvist:problem:limit_exceeded", "status": 403, "code": "limit_exceeded"}`
 	for _, responses := range [][]string{
 		{"", `{"results": [{"error": ` + refusal + `}]}`},
 		{`{"results": [{"error": {"status": 503, "code": "unavailable", "retryable": true}}]}`, `{"results": [{"error": ` + refusal + `}]}`},

@@ -214,7 +214,7 @@ func TestNodeWithoutOldHistorySendsNoFile(t *testing.T) {
 			return
 		}
 		writer.WriteHeader(http.StatusGone)
-		fmt.Fprint(writer, `{"status": 410, "code": "history_pruned", "retryable": true, "available_from": {"position": 9, "time": "2030-01-02T00:00:00Z"}}`)
+		fmt.Fprint(writer, `{"type":"urn:lindqvist:problem:history_pruned", "status": 410, "code": "history_pruned", "retryable": true, "available_from": {"position": 9, "time": "2030-01-02T00:00:00Z"}}`)
 	})
 	for _, content := range []string{formatRows("1"), addIDs(formatRows("1"))} {
 		expectError(t, newFileCommand(t, content), "history before 2030-01-02T00:00:00Z")

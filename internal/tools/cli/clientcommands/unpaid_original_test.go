@@ -12,7 +12,7 @@ import (
 func TestRefusalForAnUnpaidOriginalStatesThatNothingWasSent(t *testing.T) {
 	t.Parallel()
 	startLedger(t, 1)
-	const problem = `{"status":409,"code":"not_final","retryable":true}`
+	const problem = `{"type":"urn:lindqvist:problem:not_final","status":409,"code":"not_final","retryable":true}`
 	var losesResponse atomic.Bool
 	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
 		switch {
