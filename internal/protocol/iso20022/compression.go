@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/go-json-experiment/json"
 )
@@ -36,6 +37,14 @@ func MeasureExpansion(memo string) int {
 	return max(0, len(document)-len(memo))
 }
 
+// decompressor is reused, because its allocation costs more than a decompression.
+type decompressor struct {
+	reader   io.Reader
+	document bytes.Buffer
+}
+
+var decompressorPool = sync.Pool{New: func() any { return &decompressor{reader: flate.NewReader(nil)} }}
+
 // decompressMemo returns a memo that is not compressed unchanged.
 func decompressMemo(memo []byte) ([]byte, error) {
 	if !bytes.Contains(memo, []byte(`"deflate"`)) {
@@ -45,9 +54,13 @@ func decompressMemo(memo []byte) ([]byte, error) {
 	if err := json.Unmarshal(memo, &compressed); err != nil || compressed.Stream == nil {
 		return memo, err
 	}
-	document, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed.Stream)), maxDecompressedSizeBytes+1))
-	if len(document) > maxDecompressedSizeBytes {
+	state := decompressorPool.Get().(*decompressor)
+	defer decompressorPool.Put(state)
+	state.document.Reset()
+	_ = state.reader.(flate.Resetter).Reset(bytes.NewReader(compressed.Stream), nil) // It never fails.
+	_, err := state.document.ReadFrom(io.LimitReader(state.reader, maxDecompressedSizeBytes+1))
+	if state.document.Len() > maxDecompressedSizeBytes {
 		return nil, fmt.Errorf("the content of deflate exceeds the maximum size of %d bytes", maxDecompressedSizeBytes)
 	}
-	return document, err
+	return bytes.Clone(state.document.Bytes()), err
 }

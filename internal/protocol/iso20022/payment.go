@@ -126,31 +126,6 @@ func (p *Payment) getType() *messageType {
 	return findMessageType(func(candidate *messageType) bool { return strings.HasPrefix(p.Definition, candidate.name) })
 }
 
-// FindEndToEndID returns the EndToEndId that memo states, or "". It runs during commits.
-func FindEndToEndID(memo []byte) string {
-	if plain := decodePlainPayment(string(memo)); plain != nil && !plain.Transaction.hasRepeatedChild("PmtId") &&
-		!plain.Transaction.FindChild("PmtId").hasRepeatedChild("EndToEndId") {
-		return plain.Transaction.GetText("PmtId/EndToEndId")
-	}
-	var content struct {
-		Transaction struct {
-			Identifiers struct {
-				EndToEndID Element `json:"EndToEndId"`
-			} `json:"PmtId"`
-			Format1ID string `json:"end_to_end_id"`
-		} `json:"payment"`
-	}
-	document, err := decompressMemo(memo)
-	if err == nil {
-		err = json.Unmarshal(document, &content)
-	}
-	if err != nil {
-		return ""
-	}
-	identifiers := &content.Transaction.Identifiers
-	return cmp.Or(identifiers.EndToEndID.Text, content.Transaction.Format1ID)
-}
-
 // IsSamePayment reports whether two payments differ at most in the message that carried them.
 func (p *Payment) IsSamePayment(other *Payment) bool {
 	return p.GroupHeader != nil && other.GroupHeader != nil && reflect.DeepEqual(p.listContent(), other.listContent())
