@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,7 @@ type connection struct {
 	session  *tls.Conn
 	// capabilities are those of the remote process.
 	capabilities protocol.Capabilities
+	closed       chan struct{} // Closed when isClosed is set.
 
 	lastMessageAtNs atomic.Int64 // In either direction; probes do not count.
 	isReceiving     atomic.Bool  // From the header of a message until Handle has returned.
@@ -68,8 +70,15 @@ func (c *connection) readFrame(messageType protocol.MessageType, sizeBytes uint3
 	if maxSizeBytes := limits[c.lane].maxPayloadBytes; sizeBytes > uint32(maxSizeBytes) {
 		return c.rejectMessage(messageType, fmt.Errorf("size %d exceeds the %s lane's maximum %d", sizeBytes, c.lane, maxSizeBytes))
 	}
-	t := c.peer.transport
+	t, permits := c.peer.transport, c.peer.links[c.lane].streamPermits
 	c.isReceiving.Store(true)
+	c.isHandling.Store(true)
+	if !permits.acquirePermit(c.closed) {
+		return net.ErrClosed
+	}
+	defer permits.releasePermit()
+	c.socket.lastReadAtNs.Store(int64(t.getUptime()))
+	c.isHandling.Store(false)
 	payload, err := t.receiveBudget.readPayload(c.session, int(sizeBytes), c.socket)
 	if err != nil {
 		return fmt.Errorf("read a message of %d bytes: %w", sizeBytes, err)

@@ -183,7 +183,11 @@ func (p *peer) sendFrame(outgoing *outgoingFrame) {
 
 func (c *connection) handleDatagramFrame(class datagram.Class, frame []byte) {
 	lane, messageType, sizeBytes := datagramLanes[class], protocol.MessageType(frame[0]), len(frame)-frameHeaderSizeBytes
-	p, t := c.peer, c.peer.transport
+	p, t, permits := c.peer, c.peer.transport, c.peer.links[lane].datagramPermits
+	if !permits.acquirePermit(c.closed) {
+		return // The backlogs of other sessions wait for the handler, and this one is closed.
+	}
+	defer permits.releasePermit()
 	if t.ctx.Err() != nil || t.membership.Load().findPeer(p.index) != p {
 		return // The frame waited for the handler while the peer's key was replaced, or the transport stopped.
 	}

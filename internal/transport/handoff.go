@@ -53,8 +53,12 @@ func (t *Transport) isHandoff(ctx context.Context, session *tls.Conn) bool {
 }
 
 // receiveHandoff confirms session with one byte, and reads its frames.
-func (t *Transport) receiveHandoff(session *tls.Conn) error {
+func (t *Transport) receiveHandoff(ctx context.Context, session *tls.Conn) error {
 	defer session.Close()
+	if !t.handoffPermits.acquirePermit(ctx.Done()) {
+		return fmt.Errorf("handoff: %w", ctx.Err())
+	}
+	defer t.handoffPermits.releasePermit()
 	if _, err := session.Write([]byte{0}); err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func (t *Transport) establishConnection(ctx context.Context, conn net.Conn, tlsC
 	defer cancel()
 	cancelClose := context.AfterFunc(ctx, func() { conn.Close() })
 
-	c, startedAt := &connection{lane: lane, isDialer: dialed != nil, socket: newSocket(t, conn)}, t.getUptime()
+	c, startedAt := &connection{lane: lane, isDialer: dialed != nil, socket: newSocket(t, conn), closed: make(chan struct{})}, t.getUptime()
 	tlsConfig.Certificates = []tls.Certificate{t.selectCertificate(dialed, lane)}
 	tlsConfig.VerifyConnection = func(state tls.ConnectionState) (err error) {
 		if c.peer, err = t.identifyPeer(state); err == nil && dialed != nil && c.peer != dialed {
@@ -83,7 +83,7 @@ func (t *Transport) establishConnection(ctx context.Context, conn net.Conn, tlsC
 	if dialed == nil {
 		t.offerHandoff(tlsConfig)
 		if c.session = tls.Server(c.socket, tlsConfig); t.isHandoff(ctx, c.session) {
-			return t.receiveHandoff(c.session)
+			return t.receiveHandoff(ctx, c.session)
 		}
 	} else {
 		c.session, roundTripCount = tls.Client(c.socket, tlsConfig), 2

@@ -41,6 +41,9 @@ const (
 	// maxIncompleteFrameBytes bounds the buffers of all large frames that are still arriving. On
 	// overflow, the connection with the oldest such frame is closed.
 	maxIncompleteFrameBytes = 256 << 20
+	// maxHandledFrameCount bounds the frames that are being read or handled: of one peer's lane on TCP, again on datagrams, and of all handoff
+	// sessions. It does not depend on the number of connections. A lane's active and superseded connections need one each.
+	maxHandledFrameCount = 2
 	// These bound the inbound connections before and after their ClientHello; see handshakeSet.
 	maxInboundHandshakeCount      = 512
 	maxStartedHandshakeCount      = 2048

@@ -48,12 +48,15 @@ type link struct {
 	nextDialAt time.Duration
 	// identityOffset is the distance from the registered identity to the one for the next dial.
 	identityOffset int
+	// These need no lock.
+	streamPermits, datagramPermits framePermits
 }
 
 func newPeer(t *Transport, index protocol.MemberIndex, member *protocol.Member) *peer {
 	p := &peer{transport: t, index: index, key: member.Keys.Identity, address: member.Address, isRemoved: member.State == protocol.MemberRemoved, readTCPState: readTCPState}
 	for lane := range laneCount {
 		p.links[lane].queue = sendQueue{limits: &limits[lane], totalBytes: &t.queuedBytes}
+		p.links[lane].streamPermits, p.links[lane].datagramPermits = newFramePermits(), newFramePermits()
 	}
 	return p
 }
@@ -187,6 +190,7 @@ func (p *peer) closeConnectionLocked(c *connection, cause error) {
 		return
 	}
 	c.isClosed = true
+	close(c.closed)
 	t, l, now := p.transport, &p.links[c.lane], p.transport.getUptime()
 	// Close waits for a write in progress on some net.Conn implementations, so it runs unlocked.
 	t.goroutines.Go(func() { c.socket.closeSocket(cause != nil) })

@@ -99,6 +99,7 @@ type Transport struct {
 	connectionCount atomic.Uint64 // The source of hello.sequence.
 	queuedBytes     atomic.Int64  // The sum over all links.
 	receiveBudget   receiveBudget
+	handoffPermits  framePermits
 	pacer           *uplink.Pacer
 	deliveries      deliverySampler
 }
@@ -135,7 +136,7 @@ func Listen(config Config) (*Transport, error) {
 		config: config, timing: defaultTiming, listener: listener, tlsConfig: newTLSConfig(config.Network.GenesisHash), identities: identities,
 		capabilities: protocol.NewCapabilities(cmp.Or(config.ProtocolVersion, protocol.LatestVersion), config.OptionalMessageTypes...),
 		resolver:     resolver, startTime: time.Now(), incarnation: rand.Uint64(),
-		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes}, pacer: uplink.NewPacer(time.Now()),
+		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes}, handoffPermits: newFramePermits(), pacer: uplink.NewPacer(time.Now()),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{})
