@@ -17,7 +17,7 @@ type layer struct {
 	consumptions  []write // Parallel to consumedKeys.
 	consumedKeys  []protocol.OperationKey
 	isDropped     bool
-	// bufferedEncodings has, by their key in tableBufferedBatches, the batches that this executor added there.
+	// bufferedEncodings has, by key, the batches of tableBufferedBatches.
 	bufferedEncodings map[string][]byte
 }
 
@@ -26,6 +26,8 @@ type layer struct {
 // overlays hide.
 type branch struct {
 	state FinalState
+	// bufferReadError is that of readBufferedEncodings. It fails only an execution that needs a missing batch.
+	bufferReadError error
 	// layers starts at the committed head and has consecutive heights.
 	layers                 []*layer
 	accounts, consumptions overlay

@@ -30,13 +30,16 @@ type Executor struct {
 
 // NewExecutor returns an executor whose final block is head, the committed head of state.
 func NewExecutor(network *protocol.Network, state FinalState, head *Summary) *Executor {
-	final := &layer{Diff: &Diff{Summary: head}, bufferedEncodings: map[string][]byte{}}
-	return &Executor{
+	encodings, err := readBufferedEncodings(state, head.Records)
+	final := &layer{Diff: &Diff{Summary: head}, bufferedEncodings: encodings}
+	executor := &Executor{
 		network: network,
 		branch:  newBranch(state, final),
 		final:   final,
 		layers:  map[protocol.Hash]*layer{head.Checkpoint.Block: final},
 	}
+	executor.branch.bufferReadError = err
+	return executor
 }
 
 // GetDiff returns the diff of block, or nil unless it was executed and is still cached. A finalized

@@ -11,7 +11,7 @@ import (
 )
 
 // The buffer holds the early batches of sequences from one chain block to the next. Nodes hold different envelopes of a
-// batch, so the state has only a bufferedRecord. The bytes are in layer.bufferedEncodings, and after a restart in the batch's block.
+// batch, so the state has only a bufferedRecord. The bytes are in layer.bufferedEncodings, which a restart reads from the blocks.
 
 // bufferedBatchChargeBytes far exceeds the memory of a key. It bounds tableBufferedBatches, which each chain block scans.
 const bufferedBatchChargeBytes = 8 << 10
@@ -93,18 +93,39 @@ func (e *execution) takeBufferedBatch(key string) (*protocol.Batch, error) {
 	if encoded := e.layer.bufferedEncodings[key]; encoded != nil {
 		return protocol.DecodeFilteredBatch(encoded)
 	}
-	// The batch entered the buffer before the executor started, so its block is committed.
-	record := decodeBufferedRecord(e.layer.Records.GetValue(tableBufferedBatches, key))
-	block, err := e.branch.state.ReadFinalBlock(record.block)
-	if err != nil {
-		return nil, err
+	return nil, fmt.Errorf("read the buffered batches: %w", e.branch.bufferReadError)
+}
+
+// readBufferedEncodings returns the batches that records has in tableBufferedBatches, with one read per block. It runs at the start,
+// because a member selects both the blocks of its buffered batches and the chain block in which they are due.
+// After an error the result lacks the batches of that block.
+func readBufferedEncodings(state FinalState, records *Records) (encodings map[string][]byte, err error) {
+	keysByBlock := map[protocol.Hash]map[protocol.Hash]string{} // The inner map is by digest.
+	for key, value := range records.IterateTable(tableBufferedBatches, "") {
+		record := decodeBufferedRecord(value)
+		if keysByBlock[record.block] == nil {
+			keysByBlock[record.block] = map[protocol.Hash]string{}
+		}
+		keysByBlock[record.block][record.digest] = key
 	}
-	index := slices.IndexFunc(block.Batches, func(batch *protocol.Batch) bool { return batch.Digest == record.digest })
-	if index < 0 {
-		return nil, fmt.Errorf("block %s lacks batch %s", record.block, record.digest)
+	encodings = map[string][]byte{}
+	for hash, keys := range keysByBlock {
+		block, readErr := state.ReadFinalBlock(hash)
+		if readErr != nil {
+			err = cmp.Or(err, readErr)
+			continue
+		}
+		for _, batch := range block.Batches {
+			if key, isBuffered := keys[batch.Digest]; isBuffered {
+				encodings[key] = slices.Clone(batch.Encoded) // The copy does not retain the block.
+				delete(keys, batch.Digest)
+			}
+		}
+		if err == nil && len(keys) > 0 {
+			err = fmt.Errorf("block %s lacks %d buffered batches", hash, len(keys))
+		}
 	}
-	// The copy does not retain the block.
-	return protocol.DecodeFilteredBatch(slices.Clone(block.Batches[index].Encoded))
+	return encodings, err
 }
 
 func (e *execution) removeBufferedBatch(key string) {
