@@ -2,6 +2,7 @@
 package versiontest
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"sync"
@@ -48,4 +49,16 @@ func ApplyVersion(t testing.TB, fixture *protocoltest.Fixture) *protocoltest.Fix
 	configuration := &fixture.Genesis.Configuration
 	configuration.ProtocolVersion = SelectVersion(t, configuration.ProtocolVersion)
 	return fixture
+}
+
+// ApplyVersionOrLatest gives the genesis of fixture the version of the enclosing subtest of RunOnVersions or RunOnVersion,
+// or else the latest. It returns fixture.
+func ApplyVersionOrLatest(t testing.TB, fixture *protocoltest.Fixture) *protocoltest.Fixture {
+	fixture.Genesis.Configuration.ProtocolVersion = cmp.Or(SelectVersion(t, 0), protocol.LatestVersion)
+	return fixture
+}
+
+// RunOnVersion runs test as a subtest for one protocol version, whose behavior no later one has.
+func RunOnVersion(t *testing.T, version uint32, test func(t *testing.T)) {
+	t.Run(fmt.Sprint(subtestPrefix, version), test)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
@@ -89,6 +90,10 @@ func TestBackfillAfterAJoinAcceptsNothingFromAByzantineHolder(t *testing.T) {
 
 // Of two holders, nothing shows which has the right times of protocol version 1.
 func TestDisputedTimesAreNeverServedAsRightAndBlockNoPayment(t *testing.T) {
+	versiontest.RunOnVersion(t, protocol.Version1, checkDisputedTimesAreNeverServedAsRightAndBlockNoPayment)
+}
+
+func checkDisputedTimesAreNeverServedAsRightAndBlockNoPayment(t *testing.T) {
 	for name, blockCount := range map[string]int{"the gap blocks payments": 22, "the gap is within the duplicate window": 8} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

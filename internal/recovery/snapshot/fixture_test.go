@@ -56,7 +56,7 @@ type testNode struct {
 }
 
 func newTestCluster(t *testing.T) *testCluster {
-	return newTestClusterFrom(t, versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(testSignerCount+1, testSignerCount, testSignerCount)))
+	return newTestClusterFrom(t, versiontest.ApplyVersionOrLatest(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount)))
 }
 
 func newTestClusterFrom(t *testing.T, fixture *protocoltest.Fixture) *testCluster {

@@ -43,7 +43,11 @@ func startRetiredAttesters(t *testing.T) *testCluster {
 	signers := cluster.startSigners(13)
 	var rotations []*protocol.Batch
 	for _, signer := range signers[:retiredKeyCount] {
-		update := &governance.Update{ConsensusKey: protocoltest.GetSigner(signer.Self, "rotated consensus").GetPublicKey()}
+		rotated := protocoltest.GetSigner(signer.Self, "rotated consensus")
+		update := &governance.Update{ConsensusKey: rotated.GetPublicKey()}
+		if epoch := cluster.chain.Network.GetCurrentEpoch(); epoch.IsVersion2() {
+			update.AddProofs(cluster.chain.Network.GenesisHash, epoch.GetMemberName(signer.Self), rotated)
+		}
 		action := governance.Action{Type: governance.ActionUpdate, Update: update}
 		rotations = append(rotations, cluster.chain.SignBatch(action.BuildOperation(signer.Self, protocol.OperationID{2}, 0)))
 		offer := &Offer{Epoch: 1, Snapshots: []Descriptor{storeFalseSnapshot(t, signer)}}
@@ -57,6 +61,11 @@ func startRetiredAttesters(t *testing.T) *testCluster {
 	}
 	cluster.diffs = append(cluster.diffs, cluster.chain.CommitBlock(testBlockSlots, rotations...))
 	cluster.extendChain(3)
+	epoch := cluster.chain.State.GetHead().Configuration
+	require.EqualValues(t, 2, epoch.Number)
+	for _, signer := range signers[:retiredKeyCount] {
+		require.Equal(t, protocoltest.GetSigner(signer.Self, "rotated consensus").GetPublicKey(), epoch.Members[signer.Self].Keys.Consensus)
+	}
 	for _, signer := range signers[retiredKeyCount:] {
 		cluster.commitUpTo(signer, len(cluster.diffs))
 	}

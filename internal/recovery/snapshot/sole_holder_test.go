@@ -10,11 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backfill"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 func TestTimesOfASoleHolderAreBoundedAndDisputedUntilConfirmed(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersion(t, protocol.Version1, checkTimesOfASoleHolderAreBoundedAndDisputedUntilConfirmed)
+}
+
+func checkTimesOfASoleHolderAreBoundedAndDisputedUntilConfirmed(t *testing.T) {
 	t.Parallel()
 	const trueSlot = 4 * testBlockSlots // Of the positions 6 and 7, which are the joiner's.
 	for name, test := range map[string]struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 // latestVersionName names a subtest for which versiontest.SelectVersion returns the latest protocol version.
@@ -89,6 +90,11 @@ func checkEntriesBetweenTwoOpenGapsAreStoredWithoutBalances(t *testing.T) {
 }
 
 func TestReadOnlyLedgerStoresNoRelativeBalance(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersion(t, protocol.Version1, checkReadOnlyLedgerStoresNoRelativeBalance)
+}
+
+func checkReadOnlyLedgerStoresNoRelativeBalance(t *testing.T) {
 	t.Parallel()
 	f := newHiddenBalanceFixture(t)
 	require.True(t, f.store.GetHead().Configuration.IsReadOnly())

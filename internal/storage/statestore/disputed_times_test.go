@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
@@ -19,6 +20,11 @@ func TestDisputedTimesOfDiskFormat3AreLoaded(t *testing.T) {
 }
 
 func TestRefutedSlotsAreCorrected(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersion(t, protocol.Version1, checkRefutedSlotsAreCorrected)
+}
+
+func checkRefutedSlotsAreCorrected(t *testing.T) {
 	t.Parallel()
 	for name, alterSlot := range map[string]func(Gap, protocol.Slot) protocol.Slot{
 		"first slot of the gap": func(gap Gap, _ protocol.Slot) protocol.Slot { return gap.FirstSlot },

@@ -77,7 +77,7 @@ type testChain struct {
 // newTestChain returns a chain of every kind of entry, empty chain blocks, epoch ends, and IDs that
 // are used again within and beyond the duplicate window.
 func newTestChain(t testing.TB, seed uint64, commitCount int) *testChain {
-	chain := &testChain{fixture: versiontest.ApplyVersion(t, protocoltest.NewVersion1Fixture(testMemberCount, testMemberCount, testMemberCount)), random: rand.New(rand.NewPCG(seed, 0))}
+	chain := &testChain{fixture: versiontest.ApplyVersionOrLatest(t, protocoltest.NewFixture(testMemberCount, testMemberCount, testMemberCount)), random: rand.New(rand.NewPCG(seed, 0))}
 	chain.fixture.Genesis.Timing.DuplicateWindowMs = 2 * chain.fixture.Genesis.Timing.MaxLifetimeMs
 	chain.network = protocol.NewNetwork(chain.fixture.Genesis)
 	state, err := ledgertest.NewState(chain.network, chain.fixture.Balances)

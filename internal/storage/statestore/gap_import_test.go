@@ -7,9 +7,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/versiontest"
 )
 
 func TestGapsFilledFromABackupKeepItsDisputedTimes(t *testing.T) {
+	t.Parallel()
+	versiontest.RunOnVersion(t, protocol.Version1, checkGapsFilledFromABackupKeepItsDisputedTimes)
+}
+
+func checkGapsFilledFromABackupKeepItsDisputedTimes(t *testing.T) {
 	t.Parallel()
 	f := newGapFixture(t)
 	source := f.chain.openStore(t, f.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))}))
