@@ -10,6 +10,7 @@ type ArchiveStatus struct {
 	UnavailableEntryCount uint64         `json:"unavailable_entry_count" doc:"Entries that no reachable node holds."`
 	MissingEntryCount     uint64         `json:"missing_entry_count" doc:"Entries that this node must hold and has not downloaded."`
 	HandoverEntryCount    uint64         `json:"handover_entry_count" doc:"Entries that this node has from its time as a signer or producer, and that too few keepers hold. Keep the node running until it is 0."`
+	IsPollPending         bool           `json:"is_poll_pending,omitempty" doc:"The node has not polled its peers since its start. Every entry counts as unconfirmed, and only the handover count is final."`
 }
 
 // ArchiveRange is consecutive entries that equally many keepers hold.

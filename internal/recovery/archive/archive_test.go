@@ -390,11 +390,12 @@ func TestHistoryThatReleasedNodesPrunedIsReportedAndStallsNothing(t *testing.T) 
 func TestEntriesCountAsWholeFromTheGainOfARoleOn(t *testing.T) {
 	runClusterTest(t, true, 1, func(t *testing.T, c *testCluster) {
 		node := c.nodes[7]
-		node.filter = nil
+		first := c.addSigner(node)
 		c.restartNode(node)
 		c.commitBlocks(1)
 		c.cutPower(node)
-		require.Equal(t, Ranges{{testBlockEntryCount, 2 * testBlockEntryCount}}, node.getWholeStateRanges())
+		synctest.Wait()
+		require.Equal(t, Ranges{{first, first + testBlockEntryCount}}, node.getWholeStateRanges())
 	})
 }
 
@@ -403,13 +404,14 @@ func TestFilteredEntriesAreNeverServedOrCopiedAsWhole(t *testing.T) {
 		node := c.nodes[6]
 		node.isSpaceCritical.Store(true)
 		c.commitBlocks(4)
+		node.stop()
 		require.NoError(t, node.memory.Remove(node.FilteredRangesPath))
 		c.restartNode(node)
 		waitForQuiescence()
 		served, err := node.buildPage(pageRequest{Range: Range{0, 10}, ledgerSize: 10})
 		require.NoError(t, err)
 		require.Empty(t, served.Entries)
-		require.Positive(t, readCounter(c.nodes[0].metrics.failedSamples))
+		require.Empty(t, node.GetWholeRanges())
 		require.NoError(t, c.pruneNode(node))
 		require.Empty(t, node.GetWholeRanges())
 	})

@@ -45,6 +45,24 @@ type chunkDirectory struct {
 
 	cacheMutex sync.Mutex
 	cache      []*chunk
+	// verified has the positions whose chunks this run has written, or compared with the ledger.
+	verified Ranges
+}
+
+func (d *chunkDirectory) getVerifiedRanges() Ranges {
+	d.cacheMutex.Lock()
+	defer d.cacheMutex.Unlock()
+	return d.verified
+}
+
+func (d *chunkDirectory) isVerified(position uint64) bool {
+	return d.getVerifiedRanges().HasPosition(position)
+}
+
+func (d *chunkDirectory) markVerified(positions Range) {
+	d.cacheMutex.Lock()
+	defer d.cacheMutex.Unlock()
+	d.verified = d.verified.addRanges(positions)
 }
 
 func (d *chunkDirectory) getSegmentPath(position uint64) string {
@@ -103,6 +121,7 @@ func (d *chunkDirectory) addChunk(writer *chunkWriter) error {
 	if err := writer.writeFile(d.fs, d.getChunkPath(writer.Range)); err != nil {
 		return err
 	}
+	d.markVerified(writer.Range)
 	held = held.addRanges(writer.Range)
 	d.held.Store(&held)
 	for _, suffix := range []string{damagedSuffix, durablefile.TemporarySuffix} {
@@ -135,7 +154,7 @@ func (d *chunkDirectory) forgetRange(positions Range) {
 	d.held.Store(new(d.getHeldRanges().subtractRanges(positions)))
 	d.cacheMutex.Lock()
 	defer d.cacheMutex.Unlock()
-	d.cache = nil
+	d.cache, d.verified = nil, d.verified.subtractRanges(positions)
 }
 
 // useChunk calls use with the chunk that has position. It returns errNotHeld if there is none, or if that is damaged.
@@ -166,12 +185,12 @@ func (d *chunkDirectory) useChunk(position uint64, use func(*chunk) error) error
 }
 
 func isDamage(err error) bool {
-	return errors.Is(err, durablefile.ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, durablefile.ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EIO)
 }
 
 // discardChunk renames the chunk that has position, and drops every missing file of its segment from the held ranges.
 func (d *chunkDirectory) discardChunk(position uint64, cause error) error {
-	d.logger.Warn("a chunk of the archive is damaged or missing, and is fetched again", "directory", d.getSegmentPath(position), "position", position, "error", cause)
+	d.logger.Warn("a chunk of the archive is damaged, missing or unreadable, and is fetched again", "directory", d.getSegmentPath(position), "position", position, "error", cause)
 	d.damagedCount.Add(1)
 	files, err := d.listFiles(position, "")
 	missing := Ranges{getSegmentRange(d.network.Timing, position)}

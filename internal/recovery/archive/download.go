@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,7 @@ const (
 	maxParentWait = 30 * time.Second
 	// A source is replaced after maxSourceDuration, so that one which is slow on purpose delays only its share of the pages.
 	maxSourceDuration = 5 * time.Second
+	slowSourceFactor  = 8
 	// maxAttemptCount bounds the sources that fail for one range in one step.
 	maxAttemptCount = 4
 	// The link counts as busy while the round trip to a source exceeds its recent minimum by maxQueueDelay. A page then
@@ -49,6 +51,7 @@ type downloader struct {
 	sizeShifts map[protocol.MemberIndex]uint64
 	pacer      pagePacer
 	congestion congestionState
+	envelopes  envelopeRecovery
 	// awaitedSince has for each segment since when the node has waited for its parent without progress.
 	awaitedSince map[uint64]time.Time
 	// backoffEnds has the time until which a range or node that no source supplied is skipped, by its first position.
@@ -129,6 +132,9 @@ func (d *downloader) runStep(ctx context.Context) (hasProgress bool, _ error) {
 				}
 			}
 		}
+	}
+	if assessed := d.assessment.Load(); assessed != nil {
+		return d.recoverEnvelopes(ctx, share.intersectRanges(Range{0, assessed.settledSize}).subtractRanges(assessed.heldRanges...))
 	}
 	return false, nil
 }
@@ -256,6 +262,8 @@ func (d *downloader) downloadChunk(ctx context.Context, missing Range) (hasProgr
 		}
 	}
 	var failed []protocol.MemberIndex
+	// rates has the entries per second of each source that has had its turn in this chunk.
+	rates := map[protocol.MemberIndex]float64{}
 	for len(failed) < maxAttemptCount && ctx.Err() == nil && (writer == nil || (writer.End < request.End && !writer.isFull())) {
 		if writer != nil {
 			request.First = writer.End
@@ -264,9 +272,14 @@ func (d *downloader) downloadChunk(ctx context.Context, missing Range) (hasProgr
 		if len(sources) == 0 {
 			break
 		}
+		source := sources[max(0, slices.IndexFunc(sources, func(source protocol.MemberIndex) bool { return rates[source] == 0 }))]
 		var hasFailed bool
-		if writer, hasFailed = d.downloadPages(ctx, sources[0], writer, request, root); hasFailed {
-			failed = append(failed, sources[0])
+		startTime := time.Now()
+		if writer, hasFailed = d.downloadPages(ctx, source, writer, request, root); hasFailed {
+			failed = append(failed, source)
+		} else if writer != nil {
+			rates[source] = float64(writer.End-request.First) / max(time.Since(startTime), time.Millisecond).Seconds()
+			d.demoteSlowSources(rates)
 		}
 	}
 	if writer == nil {
@@ -275,6 +288,16 @@ func (d *downloader) downloadChunk(ctx context.Context, missing Range) (hasProgr
 	}
 	d.metrics.downloadedEntries.Add(float64(writer.End - writer.First))
 	return true, d.chunks.addChunk(writer)
+}
+
+// demoteSlowSources counts each source as failed that another of rates has outpaced by slowSourceFactor.
+func (d *downloader) demoteSlowSources(rates map[protocol.MemberIndex]float64) {
+	maxRate := slices.Max(slices.Collect(maps.Values(rates)))
+	for source, rate := range rates {
+		if slowSourceFactor*rate < maxRate {
+			d.failedAt[source] = time.Now()
+		}
+	}
 }
 
 // downloadPages adds the pages of source to writer, which it creates with the first, for up to maxSourceDuration.
@@ -331,9 +354,10 @@ func (s *Store) readLogRoot(ledgerSize uint64) (protocol.Hash, error) {
 	return ledger.ComputeLogRoot(frontier), err
 }
 
-// findKnownRoot returns a ledger size from end on whose root the node has: end, the end of its segment, or the node's own size.
+// findKnownRoot returns a ledger size from end on whose root the node has: end, the end of its segment, or the state's base.
+// It prefers the lowest, which the peers are the likeliest to have reached.
 func (s *Store) findKnownRoot(end uint64) (ledgerSize uint64, root protocol.Hash, err error) {
-	for _, ledgerSize = range []uint64{end, min(getSegmentRange(s.Network.Timing, end-1).End, s.getLedgerSize())} {
+	for _, ledgerSize = range []uint64{end, min(getSegmentRange(s.Network.Timing, end-1).End, max(end, s.State.GetCoverage().FirstPosition))} {
 		if root, err = s.readLogRoot(ledgerSize); !isMissing(err) {
 			break
 		}

@@ -132,6 +132,9 @@ func (s *Service) buildResponse(request body) body {
 	switch request := request.(type) {
 	case pageRequest:
 		response, err := s.buildPage(request)
+		if isMissing(err) && !request.isCore && request.End == request.First+1 {
+			response, err = s.buildOwnPage(request)
+		}
 		if err != nil && !isMissing(err) {
 			s.reportReadError(err)
 		}
@@ -142,9 +145,14 @@ func (s *Service) buildResponse(request body) body {
 	return s.getOwnInventory()
 }
 
+// getOwnInventory has no assignment hash while it is incomplete, as that of a silent peer.
 func (s *Service) getOwnInventory() inventory {
+	var assignmentHash protocol.Hash
+	if s.isScanComplete() {
+		assignmentHash = s.getAssignment().hash
+	}
 	held := s.GetWholeRanges()
-	return inventory{s.getAssignment().hash, !s.KeepsOnlyShare, held[:min(len(held), maxInventoryRangeCount)]}
+	return inventory{assignmentHash, !s.KeepsOnlyShare, held[:min(len(held), maxInventoryRangeCount)]}
 }
 
 func (s *Service) buildPage(request pageRequest) (page, error) {

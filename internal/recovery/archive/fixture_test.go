@@ -37,7 +37,6 @@ type testCluster struct {
 	chain   *chaintest.Chain
 	diffs   []*ledger.Diff
 	entries []ledger.Entry
-	blocks  sync.Map
 	nodes   [testMemberCount]*testNode
 	// services has the running nodes, and rewriters the functions that replace a member's messages. Nil drops one.
 	services, rewriters sync.Map
@@ -49,6 +48,7 @@ type testCluster struct {
 type testNode struct {
 	*Service
 	memory *vfs.MemFS
+	blocks sync.Map
 	// filter is the member whose envelopes the blocks have. It is nil for whole blocks.
 	filter *protocol.MemberIndex
 	// isReleased makes the node prune as release 0.3.0 does, without the archive.
@@ -79,24 +79,23 @@ func runClusterTest(t *testing.T, keepsOnlyShare bool, blockCount int, run func(
 	})
 }
 
-type blockReader struct {
-	cluster *testCluster
-	node    *testNode
-}
+type blockReader struct{ node *testNode }
 
 // ReadBlock implements statestore.BlockReader.
 func (r blockReader) ReadBlock(hash protocol.Hash) (*protocol.Block, error) {
-	block, _ := r.cluster.blocks.Load(hash)
-	if r.node.filter != nil {
-		return ledgertest.FilterBlock(block.(*protocol.Block), *r.node.filter), nil
-	}
+	block, _ := r.node.blocks.Load(hash)
 	return block.(*protocol.Block), nil
+}
+
+func (r blockReader) isFiltered(hash protocol.Hash) (bool, error) {
+	block, err := r.ReadBlock(hash)
+	return !block.IsWhole(), err
 }
 
 func (c *testCluster) startNode(member protocol.MemberIndex, node *testNode, fs vfs.FS, keepsOnlyShare bool) {
 	network, logger := protocol.NewNetwork(c.fixture.Genesis), slog.New(slog.DiscardHandler)
 	state, err := statestore.Open(statestore.Config{
-		Directory: "/state", FS: node.memory, Network: network, Self: member, Blocks: blockReader{c, node}, Logger: logger,
+		Directory: "/state", FS: node.memory, Network: network, Self: member, Blocks: blockReader{node}, Logger: logger,
 		OpenBalances: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(c.fixture.Balances)), nil },
 		KeepEntries: func(first, end uint64, yield func() error) error {
 			if node.isReleased {
@@ -110,7 +109,7 @@ func (c *testCluster) startNode(member protocol.MemberIndex, node *testNode, fs 
 		network.AddEpoch(configuration)
 	}
 	node.Service = NewService(Config{
-		Store:          OpenStore(StoreConfig{FS: fs, Directory: "/archive", FilteredRangesPath: "/state/filtered", Network: network, State: state, Logger: logger}),
+		Store:          OpenStore(StoreConfig{FS: fs, Directory: "/archive", FilteredRangesPath: "/state/filtered", Network: network, State: state, IsBlockFiltered: blockReader{node}.isFiltered, Logger: logger}),
 		KeepsOnlyShare: keepsOnlyShare, Self: member, Peers: c, Send: func(envelope protocol.Envelope) { c.deliverEnvelope(member, envelope) },
 		IsCatchingUp: node.isCatchingUp.Load, IsSpaceCritical: node.isSpaceCritical.Load, ReportCorruption: func(err error) { c.t.Error(err) },
 	})
@@ -186,18 +185,22 @@ func (c *testCluster) commitBlocks(blockCount int) {
 
 func (c *testCluster) commitBlock(batches ...*protocol.Batch) {
 	diff := c.chain.CommitBlock(1, batches...)
-	c.blocks.Store(diff.Blocks[0].Hash, diff.Blocks[0])
 	c.diffs, c.entries = append(c.diffs, diff), slices.AppendSeq(c.entries, diff.GetEntries())
 	for _, node := range c.nodes {
-		diffs := []*ledger.Diff{diff}
-		if node.filter != nil {
-			diffs = ledgertest.FilterDiffs(diffs, *node.filter)
-		}
-		require.NoError(c.t, node.PrepareCommit(node.Self, diffs))
-		statement := protocol.Statement{Kind: protocol.VoteFinalize, View: protocol.View{Number: diff.Height}, Checkpoint: diff.Checkpoint}
-		vote := protocol.SignVote(c.chain.Network.GenesisHash, 0, protocoltest.GetSigner(0, "consensus"), statement)
-		require.NoError(c.t, node.State.Commit(diffs, &protocol.Certificate{Statement: statement, Signatures: []protocol.VoteSignature{vote.VoteSignature}}))
+		c.commitDiff(node, diff)
 	}
+}
+
+func (c *testCluster) commitDiff(node *testNode, diff *ledger.Diff) {
+	diffs := []*ledger.Diff{diff}
+	if node.filter != nil {
+		diffs = ledgertest.FilterDiffs(diffs, *node.filter)
+	}
+	node.blocks.Store(diff.Blocks[0].Hash, diffs[0].Blocks[0])
+	require.NoError(c.t, node.PrepareCommit(node.Self, diffs))
+	statement := protocol.Statement{Kind: protocol.VoteFinalize, View: protocol.View{Number: diff.Height}, Checkpoint: diff.Checkpoint}
+	vote := protocol.SignVote(c.chain.Network.GenesisHash, 0, protocoltest.GetSigner(0, "consensus"), statement)
+	require.NoError(c.t, node.State.Commit(diffs, &protocol.Certificate{Statement: statement, Signatures: []protocol.VoteSignature{vote.VoteSignature}}))
 }
 
 // pruneNode deletes all entries from the state of node.

@@ -85,7 +85,7 @@ func (s *Service) selectUnconfirmed(positions Ranges, end uint64) Ranges {
 // countHandoverEntries returns how many entries this node has from before it lost its roles, and may be needed for.
 func (s *Service) countHandoverEntries() uint64 {
 	if _, ownEnd := s.getHandoverEnds(); ownEnd > 0 {
-		return s.selectUnconfirmed(s.GetWholeRanges(), ownEnd).CountPositions()
+		return s.selectUnconfirmed(s.getStateRanges().intersectRanges(s.claims.Load().unscanned).addRanges(s.GetWholeRanges()...), ownEnd).CountPositions()
 	}
 	return 0
 }
@@ -112,7 +112,12 @@ func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 			epoch, positions := s.findEpoch(part.First)
 			positions, part.First = Range{part.First, min(part.End, positions.End)}, positions.End
 			// A signer that is down now may still have the last copy.
-			if err := governance.CheckRemovals(epoch.Configuration, current, next); err != nil {
+			mayHold := func(member protocol.MemberIndex) bool {
+				claimed := assessed.inventories[member]
+				return epoch.IsSigner(member) && (claimed.assignmentHash == protocol.Hash{} || len(claimed.held.intersectRanges(positions)) > 0)
+			}
+			isNeeded := positions.End > assessed.settledSize || slices.ContainsFunc(removed, mayHold)
+			if err := governance.CheckRemovals(epoch.Configuration, current, next); err != nil && isNeeded {
 				return fmt.Errorf("%w, once their keepers hold the positions %d to %d", err, positions.First, positions.End-1)
 			}
 			signers := slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool { return next.Members[signer].State == protocol.MemberRemoved })

@@ -52,7 +52,7 @@ func (s *Service) pollRegion(ctx context.Context) {
 
 func (s *Service) runPolls(ctx context.Context) {
 	for polls := s.newPoller(); ctx.Err() == nil; sleepFor(ctx, s.tickInterval) {
-		if s.getLedgerSize() > 0 && !s.IsCatchingUp() {
+		if s.getLedgerSize() > 0 && !s.IsCatchingUp() && s.isScanComplete() {
 			polls.runRound(ctx, s.tickInterval)
 		}
 	}
@@ -62,6 +62,9 @@ func (s *Service) runPolls(ctx context.Context) {
 // a confirmation before Run, with which it must not overlap. It repeats a round that confirms nothing, since connections may be opening.
 func (s *Service) PollPeers(ctx context.Context) {
 	const maxRoundCount = 2
+	if err := s.scanStateEntries(ctx.Err); err != nil && ctx.Err() == nil {
+		s.reportReadError(err)
+	}
 	for polls, count := s.newPoller(), 0; count < maxRoundCount && len(s.getConfirmedRanges(s.getAssignment())) == 0; count++ {
 		polls.runRound(ctx, 0)
 	}

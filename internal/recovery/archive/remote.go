@@ -22,6 +22,9 @@ const maxProbeCount = 8
 // ErrNotPolled means that the node cannot tell yet whether any peer has an entry.
 var ErrNotPolled = errors.New("neither this node nor a reachable keeper has the requested entries, and the node has not polled its other peers yet")
 
+// ErrKeepersUnavailable means that the keepers hold an entry, and that none has supplied it in time.
+var ErrKeepersUnavailable = errors.New("this node has pruned the requested entries, and their keepers have not supplied them in time")
+
 // FetchEntries is ReadEntries for any range of the ledger: it asks the keepers for what the node lacks. The entries may lack their envelopes.
 // A PrunedError names the next position at which it succeeds.
 func (s *Service) FetchEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
@@ -66,7 +69,7 @@ func (s *Service) findContinuation(ctx context.Context, position uint64, localEr
 	candidates = slices.Compact(candidates)
 	candidates = candidates[:min(len(candidates), maxProbeCount)]
 	addStart(s.getConfirmedRanges(s.getAssignment()))
-	if readable := s.getReadableRanges().intersectRanges(Range{position + 1, protocol.MaxPosition}); len(readable) > 0 {
+	if readable := s.GetReadableRanges().intersectRanges(Range{position + 1, protocol.MaxPosition}); len(readable) > 0 {
 		candidates = append(candidates, readable[0].First)
 	}
 	slices.Sort(candidates)
@@ -83,13 +86,37 @@ func (s *Service) findContinuation(ctx context.Context, position uint64, localEr
 // fetchAvailableEntries is FetchEntries, except that its PrunedError describes only the state store.
 func (s *Service) fetchAvailableEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
 	entries, localErr := s.ReadEntries(first, end)
+	// The peers' proof replaces a verification that the node's own Merkle nodes do not allow.
+	if localErr == nil && s.isUnverified(first) {
+		if proven, err := s.fetchProvenEntries(ctx, first, end); len(proven) > 0 && err == nil {
+			return proven, nil
+		}
+	}
 	if !statestore.IsPruned(localErr) {
 		return entries, localErr
 	}
+	entries, err := s.fetchProvenEntries(ctx, first, end)
+	if err != nil || len(entries) > 0 {
+		return entries, err
+	} else if s.isClaimedByHonestKeeper(first) {
+		return nil, ErrKeepersUnavailable
+	}
+	return nil, localErr
+}
+
+// isClaimedByHonestKeeper reports whether more than a third of the keepers claim position in their latest inventories.
+func (s *Service) isClaimedByHonestKeeper(position uint64) bool {
+	keepers := s.getAssignment().getKeepers(position / s.Network.Timing.GetSegmentEntryCount())
+	claimants := slices.DeleteFunc(s.ListHolders(position), func(peer protocol.MemberIndex) bool { return !slices.Contains(keepers, peer) })
+	return position >= s.State.GetLogFormat().UntimedEntryCount && 3*len(claimants) > len(keepers)
+}
+
+// fetchProvenEntries returns the first entries of [first, end) from a peer, or none if no peer proves them.
+func (s *Service) fetchProvenEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
 	end = min(end, getSegmentRange(s.Network.Timing, first).End, s.getLedgerSize())
 	ledgerSize, root, err := s.findKnownRoot(end)
-	if isMissing(err) { // The node has not fetched the upper nodes yet, but the keepers have them.
-		ledgerSize = s.getLedgerSize()
+	if isMissing(err) || s.isUnverified(first) { // The node has not fetched the upper nodes yet, but the keepers have them.
+		ledgerSize = max(end, s.State.GetCoverage().FirstPosition)
 		root, err = s.readLogRoot(ledgerSize)
 	}
 	if err != nil {
@@ -97,7 +124,7 @@ func (s *Service) fetchAvailableEntries(ctx context.Context, first, end uint64) 
 	}
 	received, isFound := s.fetchFromHolders(ctx, pageRequest{Range: Range{first, end}, ledgerSize: ledgerSize, isCore: true}, root)
 	if !isFound {
-		return nil, cmp.Or(ctx.Err(), localErr)
+		return nil, ctx.Err()
 	}
 	return received.Entries, nil
 }
@@ -105,7 +132,7 @@ func (s *Service) fetchAvailableEntries(ctx context.Context, first, end uint64) 
 // CheckRangeIsAvailable returns a PrunedError if FetchEntries fails at the start of a part of [first, end) that neither the node nor
 // any peer's inventory has.
 func (s *Service) CheckRangeIsAvailable(ctx context.Context, first, end uint64) error {
-	missing := newRanges(Range{first, end}).subtractRanges(s.getReadableRanges()...)
+	missing := newRanges(Range{first, end}).subtractRanges(s.GetReadableRanges()...)
 	if assessed := s.assessment.Load(); assessed != nil {
 		missing = missing.subtractRanges(assessed.heldRanges.subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})...)
 	}
@@ -130,6 +157,8 @@ func (s *Service) FetchLastEntry(ctx context.Context) (statestore.EntryProof, er
 		var isFound bool
 		if received, isFound = s.fetchFromHolders(ctx, pageRequest{Range: Range{ledgerSize - 1, ledgerSize}, ledgerSize: ledgerSize, isCore: true}, head.Checkpoint.LogRoot); isFound {
 			err = nil
+		} else if s.isClaimedByHonestKeeper(ledgerSize - 1) {
+			err = ErrKeepersUnavailable
 		}
 	}
 	if err != nil || head.Certificate == nil {

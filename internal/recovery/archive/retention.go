@@ -43,14 +43,25 @@ func (s *Service) selectDeletable(positions Ranges) Ranges {
 
 // KeepEntries is statestore.Config.KeepEntries. It moves into chunks whatever the node may not delete, so that pruning never waits for a peer.
 func (s *Service) KeepEntries(first, end uint64, yield func() error) error {
+	if err := s.scanStateEntries(yield); err != nil {
+		return err
+	}
+	// The state's Merkle nodes decide now whether the chunks replace its entries.
+	if err := s.verifyChunks(Range{first, end}); err != nil {
+		return err
+	}
 	if _, err := s.updateTree(); err != nil {
 		return err
 	}
 	for _, part := range newRanges(Range{first, end}).splitRanges(s.Network.Timing.GetSegmentEntryCount()) {
 		// The proofs of a chunk need the later entries of its segment.
-		hasChunks := len(s.chunks.getHeldRanges().intersectRanges(getSegmentRange(s.Network.Timing, part.First))) > 0
+		segment, confirmed := getSegmentRange(s.Network.Timing, part.First), s.getConfirmedRanges(s.getAssignment())
+		if len(s.cores.getHeldRanges().intersectRanges(segment).subtractRanges(s.chunks.getHeldRanges().addRanges(confirmed...)...)) > 0 {
+			confirmed = nil
+		}
+		hasChunks := len(s.getChunkRanges(&s.chunks, &s.cores).intersectRanges(segment)) > 0
 		if hasChunks || !slices.Equal(s.selectDeletable(Ranges{part}), Ranges{part}) {
-			if err := s.copyEntries(part, yield); err != nil {
+			if err := s.copyEntries(part, confirmed, yield); err != nil {
 				return err
 			}
 		}
@@ -58,10 +69,15 @@ func (s *Service) KeepEntries(first, end uint64, yield func() error) error {
 	return nil
 }
 
-// DeleteSurplus deletes each segment of which the node may delete all that it holds.
+// DeleteSurplus deletes each segment of which the node may delete all that it holds, and the cores that whole entries have replaced.
 func (s *Service) DeleteSurplus() (err error) {
+	for _, part := range s.cores.getHeldRanges().splitRanges(s.Network.Timing.GetSegmentEntryCount()) {
+		err = errors.Join(err, s.cores.removeSegment(getSegmentRange(s.Network.Timing, part.First), func(held Ranges) bool {
+			return len(held.subtractRanges(s.chunks.getVerifiedRanges()...).subtractRanges(s.selectDeletable(held)...)) == 0
+		}))
+	}
 	if !s.KeepsOnlyShare {
-		return nil
+		return err
 	}
 	isDeletable := func(held Ranges) bool { return len(held) > 0 && slices.Equal(s.selectDeletable(held), held) }
 	for _, part := range s.selectDeletable(s.chunks.getHeldRanges()).splitRanges(s.Network.Timing.GetSegmentEntryCount()) {
@@ -74,10 +90,12 @@ func (s *Service) DeleteSurplus() (err error) {
 func (s *Service) runScrubber(ctx context.Context) {
 	for ctx.Err() == nil {
 		// The order is random, because a restart begins another pass.
-		parts := s.chunks.getHeldRanges().splitRanges(s.Network.Timing.GetSegmentEntryCount())
-		for _, index := range rand.Perm(len(parts)) {
-			for position := parts[index].First; position < parts[index].End && ctx.Err() == nil; sleepFor(ctx, s.tickInterval) {
-				position = s.scrubChunk(position)
+		for _, directory := range []*chunkDirectory{&s.chunks, &s.cores} {
+			parts := s.getChunkRanges(directory).splitRanges(s.Network.Timing.GetSegmentEntryCount())
+			for _, index := range rand.Perm(len(parts)) {
+				for position := parts[index].First; position < parts[index].End && ctx.Err() == nil; sleepFor(ctx, s.tickInterval) {
+					position = s.scrubChunk(directory, position)
+				}
 			}
 		}
 		sleepFor(ctx, scrubIntervalDepths*s.mergeDepth)
@@ -85,9 +103,9 @@ func (s *Service) runScrubber(ctx context.Context) {
 }
 
 // scrubChunk checks the chunk that has position, and returns a later position at which to continue.
-func (s *Service) scrubChunk(position uint64) (next uint64) {
+func (s *Service) scrubChunk(directory *chunkDirectory, position uint64) (next uint64) {
 	next = s.getChunkEnd(position)
-	err := s.chunks.useChunk(position, func(cached *chunk) error {
+	err := s.useVerifiedChunk(directory, position, func(cached *chunk) error {
 		next = cached.End
 		stored, err := openChunk(s.FS, cached.path, s.Network.GenesisHash, cached.Range)
 		for first := cached.First; err == nil && first < cached.End; {

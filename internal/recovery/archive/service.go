@@ -53,6 +53,9 @@ type Service struct {
 	// workError is the result of the latest attempt to download or delete.
 	workError atomic.Pointer[error]
 
+	// checkedLedgerSize is where checkHeldEntries continues. The scrubber verifies the chunks that the ledger had at the start.
+	checkedLedgerSize uint64
+
 	remoteReads chan struct{} // A semaphore.
 	// hasCongestionReport is set by ReportConditions, and cleared by the downloader.
 	hasCongestionReport atomic.Bool
@@ -65,6 +68,7 @@ func NewService(config Config) *Service {
 	}}
 	s.mergeDepth = time.Duration(s.Network.Timing.MergeDepthMs) * time.Millisecond
 	s.tickInterval = min(time.Second, s.mergeDepth/16)
+	s.checkedLedgerSize = s.getLedgerSize()
 	s.metrics = newMetrics(s)
 	return s
 }
@@ -75,7 +79,14 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.pollRegion(ctx) })
 	group.Go(func() { s.runPolls(ctx) })
 	group.Go(func() { s.runScrubber(ctx) })
+	group.Go(func() { s.runClaimsWriter(ctx) })
 	for downloads := newDownloader(s); ctx.Err() == nil; {
+		if err := s.checkHeldEntries(ctx); err != nil && ctx.Err() == nil {
+			s.workError.Store(&err)
+			s.reportReadError(err)
+			sleepFor(ctx, failureBackoff)
+			continue
+		}
 		// Until it reaches the proven end of its epoch, the node's ledger may be the work of retired keys.
 		if s.IsCatchingUp() || s.Network.IsBeforeProvenEpoch(s.Network.GetCurrentEpoch().Number) {
 			sleepFor(ctx, s.tickInterval)
@@ -94,6 +105,26 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	group.Wait()
 	return nil
+}
+
+// checkHeldEntries scans the state's entries, and verifies the chunks that the ledger has reached since the last call.
+func (s *Service) checkHeldEntries(ctx context.Context) error {
+	ledgerSize := s.getLedgerSize()
+	if err := errors.Join(s.scanStateEntries(ctx.Err), s.verifyChunks(Range{s.checkedLedgerSize, ledgerSize})); err != nil {
+		return err
+	}
+	s.checkedLedgerSize = ledgerSize
+	return nil
+}
+
+// runClaimsWriter saves the claims once per quarter of the merge depth, and when ctx ends.
+func (s *Service) runClaimsWriter(ctx context.Context) {
+	for ctx.Err() == nil {
+		sleepFor(ctx, s.mergeDepth/4)
+		if err := s.saveClaims(); err != nil {
+			s.Logger.Warn("the filtered ranges are not stored, so the next start scans more blocks", "error", err)
+		}
+	}
 }
 
 func (s *Service) reportReadError(err error) {

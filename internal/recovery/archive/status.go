@@ -32,6 +32,8 @@ type Status struct {
 	MissingEntryCount uint64
 	// HandoverEntryCount is the number of unconfirmed entries that this node has from before it lost its roles. It does not wait for a poll.
 	HandoverEntryCount uint64
+	// IsPollPending is set before the first poll, which a ledger without entries does not need. Only KeeperCount, Quorum and HandoverEntryCount are then known.
+	IsPollPending bool
 }
 
 type assessment struct {
@@ -69,10 +71,13 @@ func newAssessment(counts []copyCount, assigned *assignment, settledSize uint64)
 	return result
 }
 
-// GetStatus has only HandoverEntryCount before the first poll. It waits for no peer.
+// GetStatus waits for no peer.
 func (s *Service) GetStatus() (status Status) {
 	if assessed := s.assessment.Load(); assessed != nil {
 		status = assessed.Status
+	} else {
+		assigned := s.getAssignment()
+		status = Status{KeeperCount: assigned.keeperCount, Quorum: assigned.getQuorum(), IsPollPending: s.getLedgerSize() > 0}
 	}
 	status.HandoverEntryCount = s.countHandoverEntries()
 	return status
@@ -123,7 +128,7 @@ func newMetrics(s *Service) metrics {
 	addGauge("missing_entries", "Entries that this node must hold and has not downloaded.", func(status Status) uint64 { return status.MissingEntryCount })
 	addGauge("handover_entries", "Unconfirmed entries that this node has from its time as a signer or producer.", func(status Status) uint64 { return status.HandoverEntryCount })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "damaged_chunks_total", Help: "Files of the archive that were found damaged or missing."},
-		func() float64 { return float64(s.chunks.damagedCount.Load()) })
+		func() float64 { return float64(s.chunks.damagedCount.Load() + s.cores.damagedCount.Load()) })
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
 	}

@@ -11,12 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/bits"
 	"os"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,6 +28,9 @@ import (
 // maxReadEntryCount bounds one read from the state store.
 const maxReadEntryCount = 4096
 
+// coreDirectoryName is in StoreConfig.Directory.
+const coreDirectoryName = "cores"
+
 // StoreConfig locates a Store.
 type StoreConfig struct {
 	FS        vfs.FS
@@ -39,108 +39,48 @@ type StoreConfig struct {
 	FilteredRangesPath string
 	Network            *protocol.Network
 	State              *statestore.Store
-	Logger             *slog.Logger
+	// IsBlockFiltered reports whether a block of State lacks an envelope. Only a Service needs it.
+	IsBlockFiltered func(protocol.Hash) (bool, error)
+	Logger          *slog.Logger
 }
 
 // Store reads the history that the state store and the chunks hold together. It is safe for concurrent use.
 // A read of missing history returns a statestore.PrunedError or statestore.ErrOutOfRange.
 type Store struct {
 	StoreConfig
-	chunks chunkDirectory
-	tree   upperTree
-
-	// filteredRanges includes every position at which the state store has an entry without its envelope.
-	filteredRanges       atomic.Pointer[Ranges]
-	filteredMutex        sync.Mutex // Serializes its changes, and guards storedFilteredRanges.
-	storedFilteredRanges Ranges
+	claimTracker
+	// chunks has whole entries. cores has the pruned entries that lacked envelopes while no quorum of keepers had them whole.
+	chunks, cores chunkDirectory
+	tree          upperTree
 }
 
 // OpenStore opens the store. It writes nothing, so it works on a full disk. It must precede the first commit.
 func OpenStore(config StoreConfig) *Store {
 	s := &Store{StoreConfig: config}
 	s.chunks = chunkDirectory{fs: s.FS, path: s.Directory, network: s.Network, logger: s.Logger}
+	s.cores = chunkDirectory{fs: s.FS, path: s.FS.PathJoin(s.Directory, coreDirectoryName), network: s.Network, logger: s.Logger}
 	s.tree.segmentLevel = bits.TrailingZeros64(s.Network.Timing.GetSegmentEntryCount())
-	s.tree.hashes, _ = readOptionalFile(s, s.FS.PathJoin(s.Directory, treeFileName), readTreeHashes)
-	filtered, isIntact := readOptionalFile(s, s.FilteredRangesPath, func(reader *codec.Reader) Ranges { return readRanges(reader, math.MaxInt) })
-	if !isIntact {
-		filtered = Ranges{{0, protocol.MaxPosition}}
-	}
-	// The file also covers positions that were not committed yet. Once the node has a role, their entries are whole.
-	s.storedFilteredRanges = filtered
-	s.filteredRanges.Store(new(filtered.intersectRanges(Range{0, s.getLedgerSize()})))
+	s.tree.storedHashes = readOptionalFile(s, s.FS.PathJoin(s.Directory, treeFileName), readTreeHashes)
+	_ = s.walkTree() // The first updateTree repeats it, and reports the error.
+	s.loadClaims()
 	return s
 }
 
 // readOptionalFile returns the zero value if the file is absent or not intact.
-func readOptionalFile[T any](s *Store, path string, read func(*codec.Reader) T) (value T, isIntact bool) {
+func readOptionalFile[T any](s *Store, path string, read func(*codec.Reader) T) (value T) {
 	decoded, err := durablefile.DecodeFile(s.FS, path, read)
 	if err == nil {
-		return decoded, true
+		return decoded
 	} else if !errors.Is(err, os.ErrNotExist) {
-		s.Logger.Warn("ignoring a file of the archive, whose content is recovered from peers", "error", err)
+		s.Logger.Warn("ignoring a file of the archive, whose content is recovered from the ledger and from peers", "error", err)
 	}
-	return value, errors.Is(err, os.ErrNotExist)
+	return value
 }
 
 func (s *Store) getLedgerSize() uint64 { return s.State.GetHead().Checkpoint.LedgerSize }
 
 func isMissing(err error) bool {
 	return statestore.IsPruned(err) || errors.Is(err, statestore.ErrOutOfRange)
-}
-
-// PrepareCommit durably records which of diffs lack envelopes. It must precede their commit at the node with the index self.
-func (s *Store) PrepareCommit(self protocol.MemberIndex, diffs []*ledger.Diff) error {
-	var filtered []Range
-	for _, diff := range diffs {
-		isFiltered := slices.ContainsFunc(diff.Blocks, func(block *protocol.Block) bool { return !block.IsWhole() }) ||
-			slices.ContainsFunc(diff.Resumed, func(resumed ledger.ResumedBatch) bool { return !resumed.IsWhole() })
-		if positions := (Range{diff.FirstPosition, diff.Checkpoint.LedgerSize}); isFiltered && positions.First < positions.End {
-			if s.Network.GetCurrentEpoch().IsSubscriber(self) { // That costs it one fsync per segment.
-				positions.End = getSegmentRange(s.Network.Timing, positions.End).End
-			}
-			filtered = append(filtered, positions)
-		}
-	}
-	return s.markFiltered(filtered...)
-}
-
-func (s *Store) markFiltered(positions ...Range) error {
-	s.filteredMutex.Lock()
-	defer s.filteredMutex.Unlock()
-	next := s.filteredRanges.Load().addRanges(positions...)
-	if slices.Equal(s.storedFilteredRanges, next) {
-		return nil
-	}
-	if err := durablefile.ReplaceFrame(s.FS, s.FilteredRangesPath, next.appendTo(nil)); err != nil {
-		return err
-	}
-	s.storedFilteredRanges = next
-	s.filteredRanges.Store(&next)
-	return nil
-}
-
-func (s *Store) getStateRanges() Ranges {
-	var held []Range
-	for first, end := range s.State.IterateHeldRanges() {
-		held = append(held, Range{first, end})
-	}
-	return newRanges(held...)
-}
-
-// getWholeStateRanges returns the positions at which the state store has whole entries.
-func (s *Store) getWholeStateRanges() Ranges {
-	return s.getStateRanges().subtractRanges(*s.filteredRanges.Load()...)
-}
-
-// getReadableRanges returns the positions that ReadEntries serves, with or without their envelopes.
-func (s *Store) getReadableRanges() Ranges {
-	return s.getStateRanges().addRanges(s.chunks.getHeldRanges()...)
-}
-
-// GetWholeRanges returns the positions whose entries the node holds durably and with their envelopes.
-func (s *Store) GetWholeRanges() Ranges {
-	// Pruning writes a chunk before it removes the range from the state, so this order misses neither.
-	return s.getWholeStateRanges().addRanges(s.chunks.getHeldRanges()...)
 }
 
 // ReadEntries returns at least one and at most all of the entries in [first, end), from first on. They are whole where the node has them whole.
@@ -162,7 +102,7 @@ func (s *Store) readFromChunkOrState(first, end uint64, readChunk func(_ *chunk,
 		return fmt.Errorf("%w: expected first position %d < end position %d and ledger size %d", statestore.ErrOutOfRange, first, end, ledgerSize)
 	}
 	use := func(found *chunk) error { return readChunk(found, min(end, found.End)) }
-	if err := s.chunks.useChunk(first, use); !errors.Is(err, errNotHeld) {
+	if err := s.useVerifiedChunk(&s.chunks, first, use); !errors.Is(err, errNotHeld) {
 		return err
 	}
 	stateEnd := min(end, first+maxReadEntryCount)
@@ -171,8 +111,11 @@ func (s *Store) readFromChunkOrState(first, end uint64, readChunk func(_ *chunk,
 	}
 	stateErr := readState(stateEnd)
 	if statestore.IsPruned(stateErr) { // Pruning may have moved the entry into a chunk meanwhile.
-		if err := s.chunks.useChunk(first, use); !errors.Is(err, errNotHeld) {
-			return err
+		for _, directory := range []*chunkDirectory{&s.chunks, &s.cores} {
+			if err := s.useVerifiedChunk(directory, first, use); !errors.Is(err, errNotHeld) {
+				return err
+			}
+			end = stateEnd // A later whole entry is not read from a core.
 		}
 	}
 	return stateErr
@@ -206,22 +149,21 @@ func (s *Store) ReadMemberEntries(member protocol.MemberIndex, first, end uint64
 
 // ReadMerkleHash returns the root of the perfect subtree over the positions from index << level on.
 func (s *Store) ReadMerkleHash(level int, index uint64) (protocol.Hash, error) {
-	if hash, isFound := s.tree.findNode(level, index); isFound {
-		return hash, nil
-	}
-	hash, stateErr := s.State.ReadMerkleHash(level, index)
+	hash, stateErr := s.readTrustedHash(level, index)
 	if !statestore.IsPruned(stateErr) {
 		return hash, stateErr
 	}
 	// A node ends in a chunk, or is on the frontier of a chunk that starts in its right sibling.
 	end := (index + 1) << level
-	for _, held := range s.chunks.getHeldRanges().intersectRanges(Range{end - 1, end + 1<<level}) {
-		err := s.chunks.useChunk(held.First, func(found *chunk) (err error) {
-			hash, err = s.readChunkHash(found, level, index)
-			return err
-		})
-		if !errors.Is(err, errNotHeld) {
-			return hash, err
+	for _, directory := range []*chunkDirectory{&s.chunks, &s.cores} {
+		for _, held := range directory.getHeldRanges().intersectRanges(Range{end - 1, end + 1<<level}) {
+			err := s.useVerifiedChunk(directory, held.First, func(found *chunk) (err error) {
+				hash, err = s.readChunkHash(found, level, index)
+				return err
+			})
+			if !errors.Is(err, errNotHeld) {
+				return hash, err
+			}
 		}
 	}
 	return hash, stateErr
@@ -247,15 +189,8 @@ func (s *Store) readChunkHash(found *chunk, level int, index uint64) (protocol.H
 }
 
 // ReadSubtreeHashes returns the roots of the fewest perfect subtrees that cover [first, end), from left to right.
-func (s *Store) ReadSubtreeHashes(first, end uint64) (hashes []protocol.Hash, _ error) {
-	for _, node := range statestore.ListSubtrees(first, end) {
-		hash, err := s.ReadMerkleHash(int(node.Level), node.Index)
-		if err != nil {
-			return nil, err
-		}
-		hashes = append(hashes, hash)
-	}
-	return hashes, nil
+func (s *Store) ReadSubtreeHashes(first, end uint64) ([]protocol.Hash, error) {
+	return collectSubtreeHashes(first, end, s.ReadMerkleHash)
 }
 
 // proveEntries returns consecutive entries with their proof in the ledger of ledgerSize entries.
@@ -271,7 +206,7 @@ func (s *Store) ReadProvenPage(first, end, ledgerSize uint64, maxSizeBytes int) 
 	if headSize := s.getLedgerSize(); first >= end || end > ledgerSize || ledgerSize > headSize {
 		return statestore.ProvenPage{}, fmt.Errorf("%w: expected first position %d < end position %d <= ledger size %d <= held size %d", statestore.ErrOutOfRange, first, end, ledgerSize, headSize)
 	}
-	last, isHeld := s.getReadableRanges().findRange(end - 1)
+	last, isHeld := s.GetReadableRanges().findRange(end - 1)
 	if first = max(first, last.First); !isHeld {
 		first = end - 1 // The read reports the missing entry.
 	}
@@ -316,14 +251,18 @@ func (s *Store) ReadSlotHash(first, end uint64) (protocol.Hash, error) {
 	return statestore.HashSlots(entries), nil
 }
 
-// copyEntries writes the whole entries that the state store has in positions to chunks, and checks them against its Merkle nodes.
-func (s *Store) copyEntries(positions Range, yield func() error) error {
+// copyEntries writes the entries that the state store has in positions to chunks, and checks them against its Merkle nodes.
+// Of those that may lack their envelopes, it skips the positions in confirmed.
+func (s *Store) copyEntries(positions Range, confirmed Ranges, yield func() error) error {
 	for {
-		missing := s.getWholeStateRanges().intersectRanges(positions).subtractRanges(s.chunks.getHeldRanges()...)
+		directory, missing := &s.chunks, s.getWholeStateRanges().intersectRanges(positions).subtractRanges(s.chunks.getHeldRanges()...)
+		if len(missing) == 0 {
+			directory, missing = &s.cores, s.getStateRanges().intersectRanges(positions).subtractRanges(s.getChunkRanges(&s.chunks, &s.cores).addRanges(confirmed...)...)
+		}
 		if len(missing) == 0 {
 			return nil
 		}
-		if err := s.copyChunk(Range{missing[0].First, min(missing[0].End, s.getChunkEnd(missing[0].First))}, yield); err != nil {
+		if err := s.copyChunk(directory, Range{missing[0].First, min(missing[0].End, s.getChunkEnd(missing[0].First))}, yield); err != nil {
 			return err
 		}
 	}
@@ -335,7 +274,7 @@ func (s *Store) getChunkEnd(first uint64) uint64 {
 	return first - first%size + size
 }
 
-func (s *Store) copyChunk(positions Range, yield func() error) error {
+func (s *Store) copyChunk(directory *chunkDirectory, positions Range, yield func() error) error {
 	const stepEntryCount = 1024
 	frontier, err := s.ReadSubtreeHashes(0, positions.First)
 	if err != nil {
@@ -347,11 +286,12 @@ func (s *Store) copyChunk(positions Range, yield func() error) error {
 		if err = errors.Join(err, yield()); err != nil {
 			return err
 		}
-		wholeCount := countWholeEntries(entries)
-		if writer.addEntries(entries[:wholeCount]); wholeCount < len(entries) { // The file of the filtered ranges was lost.
-			if err := s.markFiltered(Range{writer.End, writer.End + uint64(countPrefix(entries[wholeCount:], true))}); err != nil {
-				return err
-			}
+		copiedCount := len(entries)
+		if directory == &s.chunks {
+			copiedCount = countWholeEntries(entries)
+		}
+		if writer.addEntries(entries[:copiedCount]); copiedCount < len(entries) { // A block was replaced by a filtered one since the scan.
+			s.markFiltered(Range{writer.End, writer.End + uint64(countPrefix(entries[copiedCount:], true))})
 			break
 		}
 	}
@@ -360,7 +300,7 @@ func (s *Store) copyChunk(positions Range, yield func() error) error {
 	} else if !slices.Equal(frontier, writer.log.frontier) {
 		return fmt.Errorf("%w: the stored entries from position %d to %d do not give their Merkle nodes", statestore.ErrCorrupt, writer.First, writer.End)
 	}
-	return s.chunks.addChunk(writer)
+	return directory.addChunk(writer)
 }
 
 // countWholeEntries returns the number of entries before the first that lacks its envelope.

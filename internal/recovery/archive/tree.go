@@ -1,7 +1,7 @@
 package archive
 
 import (
-	"errors"
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
@@ -33,6 +33,8 @@ type upperTree struct {
 	// updateMutex serializes the updates with their writes, and guards the fields below.
 	updateMutex sync.Mutex
 	isUnsaved   bool
+	// storedHashes is the file as it was at the start. It can be of another ledger, so a node counts only below an ancestor that equals this ledger's.
+	storedHashes []protocol.Hash
 	// walkedSegmentCount is the size at the last search for unknown nodes. incompleteNodes are known, but one of their children is not.
 	walkedSegmentCount uint64
 	incompleteNodes    []ledger.MerkleNode
@@ -67,48 +69,92 @@ func readTreeHashes(reader *codec.Reader) []protocol.Hash {
 	return codec.ReadList(reader, "node count", math.MaxInt, protocol.ReadHash)
 }
 
+// findStoredNode returns the zero hash for a node that the file lacks.
+func (t *upperTree) findStoredNode(level int, index uint64) (hash protocol.Hash) {
+	if slot := t.getSlot(level, index); slot < len(t.storedHashes) {
+		hash = t.storedHashes[slot]
+	}
+	return hash
+}
+
 // updateTree durably adds the upper nodes that the state or a chunk has. It returns the nodes whose children only peers can supply.
 func (s *Store) updateTree() ([]ledger.MerkleNode, error) {
 	tree := &s.tree
 	tree.updateMutex.Lock()
 	defer tree.updateMutex.Unlock()
-	if segmentCount := s.getLedgerSize() >> tree.segmentLevel; segmentCount != tree.walkedSegmentCount {
-		tree.incompleteNodes = nil
-		for _, root := range statestore.ListSubtrees(0, segmentCount<<tree.segmentLevel) {
-			if _, err := s.completeSubtree(int(root.Level), root.Index); err != nil {
-				return nil, err
-			}
-		}
-		tree.walkedSegmentCount = segmentCount
+	if err := s.walkTree(); err != nil {
+		return nil, err
 	}
-	if tree.isUnsaved {
+	if tree.isUnsaved && !slices.Equal(tree.hashes, tree.storedHashes) {
 		if err := s.writeFile(treeFileName, codec.AppendList(nil, tree.hashes, protocol.Hash.AppendTo)); err != nil {
 			return nil, err
 		}
-		tree.isUnsaved = false
 	}
+	tree.isUnsaved = false
 	return slices.Clone(tree.incompleteNodes), nil
 }
 
-// completeSubtree adds a node and its descendants as far as they are held, and reports whether the node is known.
-func (s *Store) completeSubtree(level int, index uint64) (isKnown bool, err error) {
-	node := ledger.MerkleNode{Level: uint8(level), Index: index}
-	if node.Hash, isKnown = s.tree.findNode(level, index); !isKnown {
-		if node.Hash, err = s.ReadMerkleHash(level, index); isMissing(err) {
-			return false, nil
-		} else if err != nil {
-			return false, err
+// walkTree completes the tree from the frontier of the head down. It needs updateMutex.
+func (s *Store) walkTree() error {
+	tree := &s.tree
+	segmentCount := s.getLedgerSize() >> tree.segmentLevel
+	if segmentCount == tree.walkedSegmentCount {
+		return nil
+	}
+	tree.incompleteNodes = nil
+	for _, root := range statestore.ListSubtrees(0, segmentCount<<tree.segmentLevel) {
+		var err error
+		if root.Hash, err = s.readTrustedHash(int(root.Level), root.Index); err == nil {
+			err = s.completeSubtree(root)
 		}
+		if err != nil && !isMissing(err) {
+			return err
+		}
+	}
+	tree.walkedSegmentCount = segmentCount
+	return nil
+}
+
+// completeSubtree adds node, whose hash is that of the ledger, and its descendants as far as they are held.
+func (s *Store) completeSubtree(node ledger.MerkleNode) error {
+	if _, isKnown := s.tree.findNode(int(node.Level), node.Index); !isKnown {
 		s.tree.setNode(node)
 	}
-	if level > s.tree.segmentLevel {
-		hasLeft, leftErr := s.completeSubtree(level-1, 2*index)
-		hasRight, rightErr := s.completeSubtree(level-1, 2*index+1)
-		if err = errors.Join(leftErr, rightErr); !hasLeft || !hasRight {
-			s.tree.incompleteNodes = append(s.tree.incompleteNodes, node)
+	if int(node.Level) == s.tree.segmentLevel {
+		return nil
+	}
+	children, err := s.readChildren(node)
+	if len(children) < 2 {
+		s.tree.incompleteNodes = append(s.tree.incompleteNodes, node)
+	}
+	for _, child := range children {
+		err = cmp.Or(err, s.completeSubtree(child))
+	}
+	return err
+}
+
+// readChildren returns the children of parent that are known to be those of the ledger. One from a chunk counts only if both give parent.
+func (s *Store) readChildren(parent ledger.MerkleNode) (trusted []ledger.MerkleNode, err error) {
+	level, children := int(parent.Level)-1, make([]ledger.MerkleNode, 2)
+	isStored := s.tree.findStoredNode(int(parent.Level), parent.Index) == parent.Hash
+	for offset := range uint64(2) {
+		child := ledger.MerkleNode{Level: uint8(level), Index: 2*parent.Index + offset}
+		if child.Hash, err = s.tree.findStoredNode(level, child.Index), nil; !isStored || child.Hash == (protocol.Hash{}) {
+			child.Hash, err = s.readTrustedHash(level, child.Index)
+		}
+		if err == nil {
+			trusted = append(trusted, child)
+		} else if isMissing(err) {
+			child.Hash, err = s.ReadMerkleHash(level, child.Index)
+		}
+		if children[offset] = child; err != nil && !isMissing(err) {
+			return nil, err
 		}
 	}
-	return true, err
+	if len(trusted) < 2 && ledger.HashChildren(children[0].Hash, children[1].Hash) == parent.Hash {
+		return children, nil
+	}
+	return trusted, nil
 }
 
 // listDescendants returns the lowest generation below a node that is complete, down to maxDescendantDepth.

@@ -91,7 +91,7 @@ func (s *Service) readMemberEntries(member protocol.MemberIndex, first, end uint
 			return entries, coveredEnd, true, err
 		}
 		// Up to the next held range, the node has only the entries of which its own member is the other party.
-		for _, held := range s.Archive.GetWholeRanges() {
+		for _, held := range s.Archive.GetReadableRanges() {
 			if held.First > first {
 				end = min(end, held.First)
 			}

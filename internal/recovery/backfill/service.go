@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -200,7 +201,7 @@ func (s *Service) listPeers() []protocol.MemberIndex {
 	return slices.DeleteFunc(slices.Clone(s.Network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool { return peer == s.Self })
 }
 
-// RunServer responds to requests until ctx ends, or until an error of the node's own storage.
+// RunServer responds to requests until ctx ends, or until it finds damage to the node's own storage.
 func (s *Service) RunServer(ctx context.Context) error {
 	for {
 		select {
@@ -210,8 +211,11 @@ func (s *Service) RunServer(ctx context.Context) error {
 			startTime := time.Now()
 			member := s.Network.GetPeerEpoch().GetOwner(request.from)
 			response, err := s.buildResponse(request.Request, member)
-			if err != nil {
+			if errors.Is(err, statestore.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 				return err
+			} else if err != nil { // A lack of descriptors, for example. The peer asks another source.
+				s.Logger.Error("a peer's backfill request is refused, because stored history cannot be read", "error", err)
+				response = &Response{ID: request.ID}
 			}
 			filterEntries(response.Page.Entries, member)
 			s.mutex.Lock()

@@ -114,7 +114,7 @@ func BenchmarkPruning(b *testing.B) {
 	})
 	requireSuccess(err)
 	defer state.Close()
-	keeper = archive.NewService(archive.Config{Store: archive.OpenStore(archive.StoreConfig{FS: vfs.Default, Directory: filepath.Join(directory, "archive"), Network: network, State: state})})
+	keeper = archive.NewService(archive.Config{Store: archive.OpenStore(archive.StoreConfig{FS: vfs.Default, Directory: filepath.Join(directory, "archive"), Network: network, State: state, IsBlockFiltered: blocks.IsFiltered})})
 	operations, memo := make([]protocol.Operation, transfersPerBlock), make([]byte, 430)
 	for height := range uint64(blockCount) {
 		for index := range operations {

@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
@@ -43,25 +45,26 @@ func (s *queryService) proveArchivedLastEntry(request *http.Request, cause error
 		return receiptbuilder.Evidence{}, cause
 	}
 	proof, err := s.Archive.FetchLastEntry(request.Context())
-	if err != nil || proof.Entry.Position != position || proof.Entry.Operation.GetKey() != key {
+	if errors.Is(err, archive.ErrKeepersUnavailable) {
+		return receiptbuilder.Evidence{}, err
+	} else if err != nil || proof.Entry.Position != position || proof.Entry.Operation.GetKey() != key {
 		return receiptbuilder.Evidence{}, cause
 	}
 	return receiptbuilder.Evidence{Entry: proof.Entry, InclusionPath: proof.InclusionPath, Certificate: proof.Certificate}, nil
 }
 
-// describeArchive returns nil until the node has polled its peers.
 func (s *queryService) describeArchive() *client.ArchiveStatus {
 	if s.Archive == nil {
 		return nil
 	}
 	status := s.Archive.GetStatus()
-	if status.KeeperCount == 0 {
-		return nil
-	}
 	description := &client.ArchiveStatus{
 		KeeperCount: status.KeeperCount, RequiredKeeperCount: status.Quorum, Ranges: []client.ArchiveRange{},
 		UnconfirmedEntryCount: status.UnconfirmedEntryCount, UnavailableEntryCount: status.UnavailableEntryCount, MissingEntryCount: status.MissingEntryCount,
-		HandoverEntryCount: status.HandoverEntryCount,
+		HandoverEntryCount: status.HandoverEntryCount, IsPollPending: status.IsPollPending,
+	}
+	if status.IsPollPending { // A zero would pass for a complete archive.
+		description.UnconfirmedEntryCount = s.Store.GetHead().Checkpoint.LedgerSize
 	}
 	for _, kept := range status.Ranges {
 		description.Ranges = append(description.Ranges, client.ArchiveRange{FirstPosition: kept.First, EndPosition: kept.End, KeeperCount: kept.KeeperCount})

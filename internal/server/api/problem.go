@@ -68,7 +68,7 @@ func (s *queryService) convertToProblem(err error) *client.Problem {
 		return withReason("FF01", newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err))
 	case errors.Is(err, outbox.ErrBatchRefused):
 		return newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err)
-	case errors.Is(err, outbox.ErrReferenceAhead), errors.Is(err, archive.ErrNotPolled):
+	case errors.Is(err, outbox.ErrReferenceAhead), errors.Is(err, archive.ErrNotPolled), errors.Is(err, archive.ErrKeepersUnavailable):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "%v", err)
 	case errors.Is(err, outbox.ErrUnknownReference):
 		return newFieldProblem(http.StatusUnprocessableEntity, "batch", "%v", err)

@@ -24,7 +24,7 @@ const (
 func (n *node) openArchive() {
 	store := archive.OpenStore(archive.StoreConfig{
 		FS: n.fileSystem, Directory: n.getPath(archiveDirectoryName), FilteredRangesPath: filepath.Join(n.getPath(stateDirectoryName), filteredRangesFileName),
-		Network: n.network, State: n.state, Logger: n.Logger,
+		Network: n.network, State: n.state, IsBlockFiltered: n.blocks.IsFiltered, Logger: n.Logger,
 	})
 	n.archive = archive.NewService(archive.Config{
 		Store: store, KeepsOnlyShare: n.KeepsOnlyArchiveShare, Self: n.self, Registerer: n.registry,
