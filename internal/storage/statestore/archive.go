@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
@@ -25,6 +26,7 @@ const (
 	stagedKeyPrefix      = 'r' // Position in a gap -> the member's staged entry.
 	slotKeyPrefix        = 's' // Slot -> the position of its first own entry.
 	correctionKeyPrefix  = 't' // Position -> the slot that replaces the one in the member history.
+	writeCountKey        = 'w' // The number of synced writes.
 
 	unknownPosition = uint64(math.MaxUint64)
 )
@@ -39,6 +41,10 @@ type archive struct {
 	database      *pebbledb.DB
 	isClosed      bool
 	users         sync.WaitGroup
+
+	writeMutex sync.Mutex // Serializes the synced writes.
+	// writeCount is the value of writeCountKey after the latest synced write of this run, or 0.
+	writeCount atomic.Uint64
 }
 
 // useDatabase calls use with the database, which it opens first if necessary.
@@ -63,7 +69,22 @@ func (a *archive) useDatabase(use func(*pebbledb.DB) error) (err error) {
 
 // commitBatch makes batch durable. A failure stops the store, because the database accepts no later write.
 func (a *archive) commitBatch(batch *pebbledb.Batch) error {
-	return a.store.stopOnError(batch.Commit(pebble.Sync))
+	a.writeMutex.Lock()
+	defer a.writeMutex.Unlock()
+	count, err := a.readWriteCount()
+	if err = errors.Join(err, batch.Set([]byte{writeCountKey}, codec.AppendUint(nil, count+1), nil)); err != nil {
+		return err
+	}
+	if err := a.store.stopOnError(batch.Commit(pebble.Sync)); err != nil {
+		return err
+	}
+	a.writeCount.Store(count + 1)
+	return nil
+}
+
+func (a *archive) readWriteCount() (uint64, error) {
+	count, _, err := readFirstValue(a, []byte{writeCountKey}, nil, func(reader *codec.Reader) uint64 { return reader.ReadUint("write count") })
+	return count, err
 }
 
 // writeBatch applies the batch that fill produces, unless fill fails.
@@ -73,6 +94,8 @@ func (a *archive) writeBatch(options *pebble.WriteOptions, fill func(*pebbledb.B
 		defer batch.Close()
 		if err := fill(batch); err != nil {
 			return err
+		} else if options.GetSync() {
+			return a.commitBatch(batch)
 		}
 		return a.store.stopOnError(batch.Commit(options))
 	})

@@ -163,12 +163,14 @@ func (s *repairer) readBalanceBefore(name []byte, position uint64) (memberhistor
 func (s *repairer) shortenGaps() error {
 	admission := s.findAdmission()
 	var gaps []Gap
+	filledRanges := s.GetCoverage().filledRanges
 	for _, gap := range s.GetCoverage().Gaps {
 		filled, err := s.history.FindLowestBackfill(gap.FirstPosition, gap.EndPosition)
 		if err != nil {
 			return err
 		}
 		if filled != nil {
+			filledRanges = addFilledRange(filledRanges, filled.FirstPosition, gap.EndPosition)
 			gap.EndPosition, gap.EndSlot = filled.FirstPosition, filled.FirstSlot+1
 		}
 		if admission.LedgerSize > gap.FirstPosition {
@@ -178,6 +180,6 @@ func (s *repairer) shortenGaps() error {
 			gaps = append(gaps, gap)
 		}
 	}
-	s.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
+	s.updateCoverage(func(next *Coverage) { next.Gaps, next.filledRanges = gaps, filledRanges })
 	return nil
 }

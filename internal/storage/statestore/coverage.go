@@ -1,6 +1,7 @@
 package statestore
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"math"
@@ -70,6 +71,7 @@ type Coverage struct {
 	// earlierRanges precede the base, in ascending order. They are stored in their own file.
 	earlierRanges []earlierRange
 	unverifiedIDs unverifiedIDs // Stored in its own file.
+	extents                     // Stored in a frame of their own.
 }
 
 func (c *Coverage) newError() *PrunedError {
@@ -130,11 +132,20 @@ func readCoverage(reader *codec.Reader) *Coverage {
 
 // loadPrunedCoverage adopts the coverage file, which Prune writes, if it is ahead of the savepoint's coverage.
 func (s *finalState) loadPrunedCoverage() error {
-	coverage, err := durablefile.DecodeFile(s.config.FS, s.getPath(coverageFileName), readCoverage)
+	file, err := s.config.FS.Open(s.getPath(coverageFileName))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	defer file.Close()
+	input := bufio.NewReader(file)
+	coverage, err := durablefile.DecodeFrame(input, readCoverage)
+	if err == nil {
+		coverage.extents, err = readExtents(input)
+	}
+	if err != nil {
+		return durablefile.NewPathError("read", s.getPath(coverageFileName), err)
 	}
 	if coverage.BaseHeight > s.GetCoverage().BaseHeight {
 		s.coverage.Store(coverage)

@@ -34,6 +34,8 @@ type finalState struct {
 	disputedRanges atomic.Pointer[[]Gap]
 	correctedEnd   atomic.Uint64 // No entry from this position on has a corrected slot.
 
+	isSavepointRequested atomic.Bool
+
 	head atomic.Pointer[headState]
 	// applyMutex is held while accounts and IDs are ahead of head.
 	applyMutex sync.RWMutex

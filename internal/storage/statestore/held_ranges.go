@@ -70,6 +70,6 @@ func (s *repairer) MarkPrunedHistoryUnverified() error {
 		return nil
 	}
 	s.background.Wait() // Only one savepoint can be written at a time.
-	s.updateCoverage(func(next *Coverage) { next.Gaps = gaps })
+	s.updateCoverage(func(next *Coverage) { next.Gaps, next.filledRanges = gaps, nil })
 	return errors.Join(s.removeGapBalances(nil), s.markPrunedIDsUnverified(), s.writeSavepoint(s.head.Load()), s.history.ResetBackfill())
 }

@@ -252,5 +252,6 @@ func (s *idResolver) StoreUnknownOutcomes(keys []protocol.OperationKey) error {
 	if len(keys) == 0 {
 		return nil
 	}
+	defer s.isSavepointRequested.Store(true) // Its extents then require the marks.
 	return s.archive.addUnknownOutcomes(keys)
 }

@@ -64,7 +64,7 @@ func (s *pruner) prepareInstallation(head *headState, snapshot Snapshot) (covera
 	coverage = &Coverage{
 		BaseHeight: summary.Height, BaseSlot: checkpoint.Slot, FirstPosition: checkpoint.LedgerSize, Gaps: coverage.Gaps,
 		FirstIndexedPosition: snapshot.FirstKeyPosition, FirstIndexedSlot: summary.GetWindowStart(s.config.Network.Timing),
-		frontier: summary.Frontier, snapshotHeight: summary.Height,
+		frontier: summary.Frontier, snapshotHeight: summary.Height, extents: coverage.extents,
 	}
 	if checkpoint.LedgerSize > head.Checkpoint.LedgerSize {
 		coverage.Gaps = appendGap(coverage.Gaps, Gap{head.Checkpoint.LedgerSize, checkpoint.LedgerSize, head.Checkpoint.Slot + 1, checkpoint.Slot + 1})

@@ -95,6 +95,9 @@ func openWithLimits(config Config, limits limits) (*Store, error) {
 		err = store.history.StartIndexing()
 	}
 	if err == nil {
+		err = store.checkExtents()
+	}
+	if err == nil {
 		err = store.shortenGaps()
 	}
 	if err == nil {

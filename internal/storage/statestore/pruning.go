@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -45,11 +47,13 @@ func (s *pruner) Prune(lastSlot protocol.Slot, yield func() error) (bool, error)
 	if position, slot := s.ids.FindDeletablePrefix(next.FirstPosition); position > next.FirstIndexedPosition {
 		next.FirstIndexedPosition, next.FirstIndexedSlot = position, max(next.FirstIndexedSlot, slot+1)
 	}
-	if err := durablefile.ReplaceFrame(s.config.FS, s.getPath(coverageFileName), next.appendTo(nil)); err != nil {
+	if err := durablefile.Replace(s.config.FS, s.getPath(coverageFileName), func(file vfs.File) error {
+		return errors.Join(durablefile.WriteFrame(file, next.appendTo(nil)), s.writeExtents(file, next))
+	}); err != nil {
 		return false, err
 	}
 	s.updateCoverage(func(current *Coverage) {
-		next.Gaps = current.Gaps // The backfill may have shortened them during the step.
+		next.Gaps, next.extents = current.Gaps, current.extents // The backfill may have shortened them during the step.
 		*current = *next
 	})
 	return true, errors.Join(s.deleteBeforeBase(next), s.ids.DeleteBefore(next.FirstIndexedPosition))

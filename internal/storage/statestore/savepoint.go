@@ -19,7 +19,7 @@ import (
 )
 
 // The savepoint file is checksummed frames: a head, the image of the account table, the height that the
-// store had reached after the image with the image's digest, and the head's keyed state. It also states that every other
+// store had reached after the image with the image's digest, the head's keyed state, and the extents. It also states that every other
 // derived file is durable up to its head.
 //
 // Commits continue while the image is written, so an account in it may be newer than the head. That
@@ -137,7 +137,7 @@ func (s *committer) replaceSavepoint(head *headState, coverage *Coverage, writeI
 		if err := writeImage(output); err != nil {
 			return err
 		}
-		return writeRecordImage(output, head.Summary)
+		return errors.Join(writeRecordImage(output, head.Summary), s.writeExtents(output, coverage))
 	})
 	if err != nil {
 		return err
@@ -165,6 +165,9 @@ func (s *committer) readSavepoint() (head *headState, imageHeight uint64, err er
 	}
 	if err == nil {
 		err = readRecordImage(input, head.Summary)
+	}
+	if err == nil {
+		s.updateCoverage(func(next *Coverage) { next.extents, err = readExtents(input) })
 	}
 	if err != nil {
 		return nil, 0, durablefile.NewPathError("read", s.getPath(savepointFileName), err)

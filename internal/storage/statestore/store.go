@@ -133,7 +133,6 @@ type committer struct {
 	recordBuffer            []byte
 	bytesSinceLastSavepoint int
 	isWritingSavepoint      atomic.Bool
-	isSavepointRequested    atomic.Bool
 	savepointHeight         atomic.Uint64
 }
 

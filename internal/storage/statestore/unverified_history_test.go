@@ -27,7 +27,7 @@ func checkBackfillCompletesAnUnverifiedHistory(t *testing.T) {
 			entries, store := f.chain.buildExpectedState(t, len(f.chain.commits)).entries, f.store
 			own := slices.DeleteFunc(slices.Clone(entries), func(entry ledger.Entry) bool { return !memberhistory.IsParty(testSelf, entry.Operation) })
 			if removedCount > 0 {
-				convertHistory(t, store, entries, func(position uint64) bool { return position == own[3].Position || position == own[70].Position })
+				forgeHistory(t, store, entries, func(position uint64) bool { return position == own[3].Position || position == own[70].Position })
 				store = f.chain.openStore(t, f.fs)
 			}
 			require.NoError(t, errors.Join(store.MarkPrunedHistoryUnverified(), store.Close()))
@@ -53,6 +53,13 @@ func checkBackfillCompletesAnUnverifiedHistory(t *testing.T) {
 	}
 }
 
+// forgeHistory is convertHistory by a forger, who also removes the filled ranges that would expose it.
+func forgeHistory(t *testing.T, store *Store, entries []ledger.Entry, isOmitted func(position uint64) bool) {
+	store.updateCoverage(func(next *Coverage) { next.filledRanges = nil })
+	require.NoError(t, store.writeSavepoint(store.head.Load()))
+	convertHistory(t, store, entries, isOmitted)
+}
+
 // Once no gap remains, the member history alone decides that an own ID is new, so it must regain every omitted entry.
 func TestOwnEntriesCompleteAnUnverifiedHistory(t *testing.T) {
 	runWithCounts(t, func(t *testing.T, f *gapFixture) {
@@ -61,7 +68,7 @@ func TestOwnEntriesCompleteAnUnverifiedHistory(t *testing.T) {
 		entries := f.chain.buildExpectedState(t, len(f.chain.commits)).entries
 		own := slices.DeleteFunc(slices.Clone(entries), func(entry ledger.Entry) bool { return entry.Operation.Member != testSelf })
 		omitted := []ledger.Entry{own[0], own[30]}
-		convertHistory(t, f.store, entries, func(position uint64) bool { return position == omitted[0].Position || position == omitted[1].Position })
+		forgeHistory(t, f.store, entries, func(position uint64) bool { return position == omitted[0].Position || position == omitted[1].Position })
 		store := f.chain.openStore(t, f.fs)
 		require.NoError(t, errors.Join(store.discardUnprovenCounts(), store.MarkPrunedHistoryUnverified(), store.Close()))
 

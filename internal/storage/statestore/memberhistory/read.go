@@ -166,6 +166,11 @@ func (h *History) ReadEntries(from, end uint64, limit int) ([]ledger.Entry, erro
 	return selectEntries(h.iterateRange(page), page, func(item) bool { return true })
 }
 
+// ReadPage returns a page of all the member's entries.
+func (h *History) ReadPage(page Page) ([]ledger.Entry, error) {
+	return h.readMatchingEntries(page, func(item) bool { return true }, h.hashPrefix(entryKeyPrefix))
+}
+
 // ListEntries returns a page of the entries that filter selects.
 func (h *History) ListEntries(filter Filter, page Page) ([]ledger.Entry, error) {
 	categories := filter.listCategories()
