@@ -26,6 +26,9 @@ type RouterConfig struct {
 	MinCapacity float64
 	// SelectReference, unless nil, returns the block that a new batch cites instead of the last final one.
 	SelectReference func(final protocol.Reference) protocol.Reference
+	// HasEntry, unless nil, reports whether the final ledger has ended the ID of an operation. The router asks only if the
+	// duplicate window is shorter than twice the maximum lifetime.
+	HasEntry func(*protocol.Operation) bool
 }
 
 // RouterStatistics holds the counters of a Router.
@@ -353,11 +356,19 @@ func (r *Router) takeOperations(limits usage) []protocol.Operation {
 	return operations
 }
 
-// signBatch omits the operations that have expired and, in protocol version 4, expiry markers. It returns nil if none remains.
+// couldGetSecondEntry reports whether a batch that cites r.final could execute operation after the duplicate window has dropped its
+// entry. The node found no entry when it admitted operation, which was at most the maximum lifetime before its expiry.
+func (r *Router) couldGetSecondEntry(operation *protocol.Operation) bool {
+	timing := &r.config.Network.Timing
+	minWindowEndMs := operation.ExpiresAtMs - timing.MaxLifetimeMs + timing.DuplicateWindowMs
+	return minWindowEndMs < ledger.GetLateDeadlineMs(r.config.Network, r.final) && r.config.HasEntry != nil && r.config.HasEntry(operation)
+}
+
+// signBatch omits the operations that have expired or couldGetSecondEntry and, in protocol version 4, expiry markers. It returns nil if none remains.
 func (r *Router) signBatch(operations []protocol.Operation, extensions protocol.Extensions) *protocol.Batch {
 	finalTimeMs := r.config.Network.GetSlotTimeMs(r.final.Slot)
 	operations = slices.DeleteFunc(operations, func(operation protocol.Operation) bool {
-		return operation.ExpiresAtMs < finalTimeMs || (operation.Kind == protocol.KindExpiryMarker && r.epoch.IsVersion4())
+		return operation.ExpiresAtMs < finalTimeMs || (operation.Kind == protocol.KindExpiryMarker && r.epoch.IsVersion4()) || r.couldGetSecondEntry(&operation)
 	})
 	if len(operations) == 0 {
 		return nil

@@ -25,6 +25,9 @@ const (
 	minSampleCount = 8
 )
 
+// ErrSaturated is the ErrOverloaded of a member beyond its share of nodes that lack capacity.
+var ErrSaturated = fmt.Errorf("%w: the nodes are saturated, and this member exceeds its fair share", ErrOverloaded)
+
 // backlog sums unresolved records.
 type backlog struct{ count, sizeBytes int }
 
@@ -86,7 +89,7 @@ func (l *loadLimiter) checkFairShare() error {
 	now, allowance := l.config.GetTime(), l.router.getStatus().allowance
 	l.admitted.drainCost(now, allowance)
 	if l.admitted.isFull() {
-		return fmt.Errorf("%w: the nodes are saturated, and this member exceeds its fair share", ErrOverloaded)
+		return ErrSaturated
 	}
 	return l.checkPeakRate(now)
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -69,9 +70,26 @@ func GetPayloadContent(operation *protocol.Operation) []byte {
 	return operation.Payload
 }
 
+// compareDeadline returns an ErrConflict if stored can still settle after the settle_by of submitted. A later one is a repeat.
+func (c *idClassifier) compareDeadline(submitted *protocol.Operation, stored State) error {
+	submittedMs, isStated := submitted.GetSettleByMs()
+	if !isStated || !hasContent(stored.Operation) {
+		return nil
+	}
+	isOpen := !stored.Status.IsTerminal()
+	if stored.Status == StatusReserved {
+		isOpen = c.config.Store.GetHead().Records.IsReserved(submitted.GetKey())
+	}
+	if storedMs, isStored := stored.Operation.GetSettleByMs(); !isOpen || (isStored && storedMs <= submittedMs) {
+		return nil
+	}
+	return fmt.Errorf("id %s: %w: settle_by differs, and the transfer with that id can still settle after %s; do not pay it again under another id",
+		submitted.ID, ErrConflict, formatTime(submittedMs))
+}
+
 // matchState returns stored as the response to submitted, or a conflict.
 func (c *idClassifier) matchState(submitted *protocol.Operation, stored Result) Result {
-	if err := c.compareContent(submitted, stored.Operation); err != nil {
+	if err := cmp.Or(c.compareContent(submitted, stored.Operation), c.compareDeadline(submitted, stored.State)); err != nil {
 		return Result{Err: err}
 	}
 	if !stored.Status.IsTerminal() {

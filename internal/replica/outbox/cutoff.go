@@ -29,7 +29,7 @@ func (m *Machine) isCutOff(pending *record) bool {
 // because a restart derives them again. A passed attempt cannot pay, and ends as any other does. A cancellation keeps the
 // expiry of its attempt, so that it is signed after that expiry only if the node's history covers the attempt.
 func (m *Machine) cancelCutOffRecords() {
-	if m.getCutoffMs() == 0 || m.config.PaymentSigner == nil {
+	if m.getCutoffMs() == 0 || m.config.PaymentSigner == nil || m.restored.isHeld() {
 		return
 	}
 	var cutOff []*record

@@ -15,7 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 )
 
-// LedgerReader reads the final ledger. An error of ResolveID or StoreUnknownOutcomes stops the machine.
+// LedgerReader reads the final ledger. An error of ResolveID or StoreUnknownOutcomes stops the machine. The router calls ResolveID concurrently.
 type LedgerReader interface {
 	ResolveID(protocol.OperationKey) (ledger.IDResolution, error)
 	StoreUnknownOutcomes([]protocol.OperationKey) error
@@ -117,6 +117,7 @@ type Machine struct {
 	ids       *idClassifier
 	sequencer *rowSequencer
 	resolver  *recordResolver
+	restored  restoredLog
 
 	metrics *metrics
 	router  *Router // Only its published status is read.
@@ -127,7 +128,7 @@ type Machine struct {
 func New(config Config, scanLog LogScanner) (*Machine, *Router, error) {
 	final := config.Store.GetHead()
 	router := newRouter(config.Settings, final.Checkpoint)
-	router.lastVersion3Block = config.Store.GetLastVersion3Block()
+	router.store, router.lastVersion3Block = config.Store, config.Store.GetLastVersion3Block()
 	router.hasVersion3Attempts.Store(!config.Network.Configuration.IsVersion4())
 	m := newMachine(config, final, router)
 	return m, router, m.restoreRecords(scanLog)
@@ -146,7 +147,13 @@ func newMachine(config Config, final *ledger.Summary, router *Router) *Machine {
 }
 
 // GetDeadline returns when Advance is next needed without any input, or zero if never.
-func (m *Machine) GetDeadline() time.Time { return m.writes.getDeadline() }
+func (m *Machine) GetDeadline() time.Time {
+	deadline := m.writes.getDeadline()
+	if m.restored.isHeld() && (deadline.IsZero() || m.restored.nextCheckTime.Before(deadline)) {
+		return m.restored.nextCheckTime
+	}
+	return deadline
+}
 
 // CheckFairShare returns an ErrOverloaded while the member may add no load.
 func (m *Machine) CheckFairShare() error { return m.limiter.checkFairShare() }
@@ -155,6 +162,7 @@ func (m *Machine) CheckFairShare() error { return m.limiter.checkFairShare() }
 // node must stop.
 func (m *Machine) Advance() (Effects, error) {
 	if m.err == nil {
+		m.releaseRestoredIfCurrent()
 		m.writes.startWriteIfDue()
 	}
 	effects := m.effects

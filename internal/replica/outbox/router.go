@@ -13,6 +13,7 @@ import (
 type Router struct {
 	*submission.Router
 	hasPaymentKey bool
+	store         LedgerReader
 	conditions    atomic.Pointer[submission.Conditions]
 	status        atomic.Pointer[routerStatus]
 	// New batches cite no block after lastVersion3Block, unless that is zero or the Machine has cleared hasVersion3Attempts.
@@ -31,11 +32,21 @@ func newRouter(settings Settings, final protocol.Checkpoint) *Router {
 	r := &Router{hasPaymentKey: settings.PaymentSigner != nil}
 	r.Router = submission.NewRouter(submission.RouterConfig{
 		Network: settings.Network, Self: settings.Self, IsSecondary: settings.IsSecondary, PaymentSigner: settings.PaymentSigner, Peers: settings.Peers,
-		IdentitySigner: settings.IdentitySigner, MinCapacity: settings.MinCapacity, SelectReference: r.selectReference,
+		IdentitySigner: settings.IdentitySigner, MinCapacity: settings.MinCapacity, SelectReference: r.selectReference, HasEntry: r.hasEntry,
 	}, settings.GetTime(), final)
 	r.status.Store(&routerStatus{})
 	r.conditions.Store(&submission.Conditions{})
 	return r
+}
+
+// hasEntry is submission.RouterConfig.HasEntry. The store is at least as recent as the router's reference, and its duplicate window
+// covers every operation that has not expired. After a failed read, the operation waits for its expiry or a restart.
+func (r *Router) hasEntry(operation *protocol.Operation) bool {
+	if operation.Kind == protocol.KindExpiryMarker || operation.Kind.RevokesToken() { // A second entry of these reports no payment as unpaid.
+		return false
+	}
+	resolution, err := r.store.ResolveID(operation.GetKey())
+	return err != nil || (&idEntries{resolution}).hasEnded(operation)
 }
 
 // ObserveConditions reports the latest conditions. It may run concurrently with the other methods.

@@ -30,6 +30,8 @@ type orderedRequest struct {
 	// awaitsEarlierRows holds the request until no ordered row with an admissionIndex below earlierCount is sendable. It is set
 	// if the request cannot join the sequence of followed, whose outcome can precede those of the rows before it.
 	awaitsEarlierRows bool
+	// isRestored is set for the request of the log. It follows no batch that has lost its authority, since it may be unrelated.
+	isRestored bool
 }
 
 // selectHolder returns the record.holder of an attempt of operation in r, which may be nil. A token's revocation has no order:
@@ -135,7 +137,7 @@ func (s *rowSequencer) releaseRequest(request *orderedRequest, getMinOrderedInde
 				return
 			}
 			request.awaitsEarlierRows = false
-		case !s.isSendable(first):
+		case !s.isSendable(first), request.isRestored && first.batch != nil && !submission.HasAuthority(s.final.Configuration, first.batch):
 			if first.holder == request {
 				s.clearHolder(first)
 			}

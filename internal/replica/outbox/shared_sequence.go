@@ -34,9 +34,10 @@ func (s *rowSequencer) recordRepeats(request *orderedRequest) {
 	}
 }
 
-// selectSharedSequence returns the sequence that request should join, or nil.
+// selectSharedSequence returns the sequence that request should join, or nil. Decisions must not wait behind other requests' payments,
+// which the byte quota can hold back.
 func (s *rowSequencer) selectSharedSequence(request *orderedRequest) *sequence {
-	if len(request.rows) > maxSharedRowCount || !s.config.GetTime().Before(s.shared.expiresAt) {
+	if len(request.rows) > maxSharedRowCount || request.rows[0].operation.Kind.IsDecision() || !s.config.GetTime().Before(s.shared.expiresAt) {
 		return nil
 	}
 	if s.shared.sequence.isFinished() {

@@ -28,6 +28,11 @@ type SubmitOptions struct {
 	Refusal error
 	// RowErrors has the Err of the operations at its indexes, even if they are repeats.
 	RowErrors map[int]error
+	// IsRetryable, unless nil, reports whether a client repeats the request after the Err of an operation. It must not call the machine.
+	// The default covers the machine's own errors.
+	IsRetryable func(error) bool
+	// Postponement is the retryable refusal of an item that the caller could not build.
+	Postponement Postponement
 	// WaitTimeout is how long to wait for terminal states. With zero, the response follows the fsync.
 	WaitTimeout time.Duration
 	Authorize   Authorizer
@@ -41,6 +46,12 @@ type SubmitOptions struct {
 	EndAdmission func()
 }
 
+// Postponement refuses the new attempts from the operation at Index on with Err, unless that is nil.
+type Postponement struct {
+	Index int
+	Err   error
+}
+
 // Submission is a request for operations of the node's member. Until IsComplete, the driver alternates
 // PrepareRows and Machine.AdmitRows. It then passes Results to Machine.RequestSync.
 type Submission struct {
@@ -50,6 +61,9 @@ type Submission struct {
 	Authorize Authorizer
 	// LimitDefaultExpiry may be set before the first PrepareRows.
 	LimitDefaultExpiry func(operation *protocol.Operation, defaultExpiryMs int64) (int64, error)
+	// IsRetryable and Postponement may be set before the first Machine.AdmitRows.
+	IsRetryable  func(error) bool
+	Postponement Postponement
 
 	machine                        *Machine
 	operations                     []protocol.Operation
@@ -113,17 +127,18 @@ func (m *Machine) AdmitRows(s *Submission) {
 	start := s.admittedCount
 	for ; s.admittedCount < s.preparedCount; s.admittedCount++ {
 		result := &s.Results[s.admittedCount]
-		if result.Err != nil {
-			continue
+		if s.admittedCount == s.Postponement.Index {
+			s.rowRefusal = cmp.Or(s.rowRefusal, s.Postponement.Err)
 		}
-		attempt := &record{operation: result.Operation, holder: s.request.selectHolder(result.Operation)}
-		*result = m.admitOperation(attempt, s)
-		if !s.isUnordered && isPostponement(result.Err) {
+		if result.Err == nil {
+			attempt := &record{operation: result.Operation, holder: s.request.selectHolder(result.Operation)}
+			if *result = m.admitOperation(attempt, s); s.request != nil {
+				s.request.addRow(attempt, result.record)
+				s.request.group = getLaterGroup(s.request.group, result.record)
+			}
+		}
+		if result.Err != nil && s.rowRefusal == nil && s.request != nil && s.isRetryable(result.Err) {
 			s.rowRefusal = result.Err
-		}
-		if s.request != nil {
-			s.request.addRow(attempt, result.record)
-			s.request.group = getLaterGroup(s.request.group, result.record)
 		}
 	}
 	m.metrics.countRefusals(s.Results[start:s.admittedCount])
@@ -132,9 +147,12 @@ func (m *Machine) AdmitRows(s *Submission) {
 	}
 }
 
-// isPostponement reports whether err refuses an attempt that a repeat of the request will start.
-func isPostponement(err error) bool {
-	return err != nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrHistoryGap) || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrExpiryAhead))
+// isRetryable reports whether a repeat of the request may start the attempt that err refuses.
+func (s *Submission) isRetryable(err error) bool {
+	if s.IsRetryable != nil {
+		return s.IsRetryable(err)
+	}
+	return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUndetermined) || errors.Is(err, ErrInterrupted)
 }
 
 func (v *ledgerView) getLedgerTimes() ledgerTimes {

@@ -84,19 +84,22 @@ func (c *idClassifier) classifyBatch(batch *protocol.Batch, head *ledger.Summary
 		if isAttempt && !head.Configuration.IsVersion4() && firstAttempts[operation.GetKey().ToggleExpiryMarker().ID] != nil {
 			result, isAttempt = Result{Err: fmt.Errorf("id %s: %w", operation.ID, ErrIDCollision)}, false
 		}
-		// The node signs such an operation itself, so the batch's reference does not matter.
-		isAdopted := operation.ExpiresAtMs < minExpiryMs && c.canSignExpiry(operation) && !c.hasPrematureID(operation, c.getLedgerTimes().maxExpiryMs)
+		// The node signs such an operation itself. One that its own reference does not cover was refused, and keeps its ID.
+		isHandedOff := batch.Reference == protocol.Reference{} && operation.ExpiresAtMs < minExpiryMs && c.canSignExpiry(operation) &&
+			!c.hasPrematureID(operation, c.getLedgerTimes().maxExpiryMs)
+		// After the activation of protocol version 4, a replay of batch gives an expired operation an entry.
+		mayGetEntry := expiryErr == nil || (!head.Configuration.IsVersion4() && operation.ExpiresAtMs <= maxExpiryMs)
 		switch {
-		case isAttempt && (expiryErr == nil || isAdopted):
+		case isAttempt && (expiryErr == nil || isHandedOff):
 			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation
 		case isAttempt:
-			results[index].Err = expiryErr
+			if results[index].Err = expiryErr; mayGetEntry {
+				obstacle = cmp.Or(obstacle, describeUnsendable(index, operation))
+			}
 		default:
 			results[index] = result
-			// After the activation of protocol version 4, a replay of batch gives an expired operation an entry.
-			mayGetEntry := expiryErr == nil || (!head.Configuration.IsVersion4() && operation.ExpiresAtMs <= maxExpiryMs)
 			if mayGetEntry && result.record == nil && obstacle == nil && len(batch.Operations) > 1 && !c.isLedgerDuplicate(batch, operation) {
-				obstacle = fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
+				obstacle = describeUnsendable(index, operation)
 				if errors.Is(result.Err, ErrUndetermined) {
 					obstacle = fmt.Errorf("operation %d of the batch: %w", index, result.Err)
 				}
@@ -104,6 +107,10 @@ func (c *idClassifier) classifyBatch(batch *protocol.Batch, head *ledger.Summary
 		}
 	}
 	return results, newIndexes, obstacle
+}
+
+func describeUnsendable(index int, operation *protocol.Operation) error {
+	return fmt.Errorf("%w: operation %d with the id %s cannot be sent; sign a batch without it", ErrBatchRefused, index, operation.ID)
 }
 
 // differsFromStored reports whether the ID of operation has a known attempt with other bytes.

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"net/http"
-	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
@@ -96,7 +95,10 @@ func (s *submissionService) submitBulk(request *http.Request, bulk *bulkRequest)
 	operations := bulk.takeOperations()
 	options := s.beginSubmission(request, operations, bulk.options, bulk.readiness)
 	options.After = bulk.options.after
-	options.Authorize = bulk.postponeLaterTransfers(operations, options.Authorize)
+	options.IsRetryable = func(err error) bool { return s.convertToProblem(bulk.readiness.replaceStaleError(err)).IsRetryable }
+	if len(operations) > 0 && !operations[0].Kind.IsDecision() { // A decision that waits could lose its reservation.
+		options.Postponement = bulk.findPostponement(options.IsRetryable)
+	}
 	results := s.Submissions.Submit(request.Context(), operations, options)
 	if len(results) < len(bulk.itemErrors) {
 		return mergeItemErrors(results, bulk.itemErrors)
@@ -104,26 +106,18 @@ func (s *submissionService) submitBulk(request *http.Request, bulk *bulkRequest)
 	return results
 }
 
-// postponeLaterTransfers returns authorize, but refuses the transfers after an item that only an outdated checkpoint
-// may have made invalid. The repeat of the request could otherwise find that item's funds spent.
-func (b *bulkRequest) postponeLaterTransfers(operations []protocol.Operation, authorize outbox.Authorizer) outbox.Authorizer {
-	if b.readiness.unreadiness == nil {
-		return authorize
-	}
-	itemIndex := slices.IndexFunc(b.itemErrors, dependsOnLedgerState)
-	if itemIndex < 0 {
-		return authorize
-	}
-	earlierCount := len(slices.DeleteFunc(slices.Clone(b.itemErrors[:itemIndex]), func(err error) bool { return err != nil }))
-	return func(indexes ...int) error {
-		if index := indexes[0]; index >= earlierCount && operations[index].Kind == protocol.KindTransfer {
-			return b.readiness.unreadiness
+// findPostponement returns the first item error that isRetryable. The repeat of the request could otherwise find that
+// item's funds spent by a later one.
+func (b *bulkRequest) findPostponement(isRetryable func(error) bool) (postponement outbox.Postponement) {
+	for _, err := range b.itemErrors {
+		if err == nil {
+			postponement.Index++
+		} else if isRetryable(err) {
+			postponement.Err = err
+			break
 		}
-		if authorize == nil {
-			return nil
-		}
-		return authorize(indexes...)
 	}
+	return postponement
 }
 
 func mergeItemErrors(submitted []outbox.Result, itemErrors []error) []outbox.Result {

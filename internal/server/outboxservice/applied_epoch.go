@@ -5,19 +5,32 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// maxEpochWait bounds waitForStoredEpoch, so that a blocked disk holds no request.
-const maxEpochWait = 2 * time.Second
+const (
+	// maxEpochWait bounds waitForStoredEpoch, so that a blocked disk holds no request.
+	maxEpochWait = 2 * time.Second
+	// maxAppliedLag is the ledger time by which the machine may follow the store without delaying a request.
+	maxAppliedLag = protocol.MaxFinalityLag / 4
+)
 
-var errEpochNotApplied = fmt.Errorf("%w: the outbox has not applied the latest epoch yet; repeat the request", outbox.ErrUndetermined)
+var errEpochNotApplied = fmt.Errorf("%w: the outbox has not applied the latest checkpoint yet; repeat the request", outbox.ErrUndetermined)
 
-// waitForStoredEpoch returns nil once the machine has applied the epoch of the store's head, and otherwise the refusal of new attempts.
-// The API reports a commit before the machine applies it, and a request that follows a reported change of keys must be checked against that change.
+// hasApplied reports whether the machine has the epoch of stored, and nearly its time.
+func (s *Service) hasApplied(stored *ledger.Summary) bool {
+	applied, network := s.applied.Load(), s.config.Network
+	return applied.Configuration.Number >= stored.Configuration.Number &&
+		network.GetSlotTime(stored.Checkpoint.Slot).Sub(network.GetSlotTime(applied.Checkpoint.Slot)) <= maxAppliedLag
+}
+
+// waitForStoredEpoch returns nil once hasApplied holds for the store's head, and otherwise the refusal of new attempts. The API reports
+// a commit before the machine applies it, and a request that follows a reported change of keys or jump of time must be checked against that.
 func (s *Service) waitForStoredEpoch(ctx context.Context) error {
-	storedEpoch := s.config.Store.GetHead().Configuration.Number
-	if s.appliedEpoch.Load() >= storedEpoch {
+	stored := s.config.Store.GetHead().Summary
+	if s.hasApplied(stored) {
 		return nil
 	}
 	timer := time.NewTimer(maxEpochWait)
@@ -25,7 +38,7 @@ func (s *Service) waitForStoredEpoch(ctx context.Context) error {
 	for {
 		var commitSignal outbox.Signal
 		s.runStep(func() { commitSignal = s.commitSignal })
-		if s.appliedEpoch.Load() >= storedEpoch {
+		if s.hasApplied(stored) {
 			return nil
 		}
 		if s.waitForSignal(ctx, commitSignal, timer.C) != nil {

@@ -107,7 +107,7 @@ func (s *Service) runResolver() error {
 			forwarded := s.forwarded.TakeBatches()
 			s.runStep(func() {
 				s.machine.ApplyCommit(diffs, forwarded)
-				s.appliedEpoch.Store(diffs[len(diffs)-1].Configuration.Number)
+				s.applied.Store(diffs[len(diffs)-1].Summary)
 				firstSegment = s.machine.GetFirstSegment()
 				close(s.commitSignal)
 				s.commitSignal = make(chan struct{})

@@ -42,6 +42,7 @@ func (s *Service) admitOperations(ctx context.Context, operations []protocol.Ope
 	}
 	var synced outbox.Signal
 	submission.Authorize, submission.LimitDefaultExpiry = options.Authorize, options.LimitDefaultExpiry
+	submission.IsRetryable, submission.Postponement = options.IsRetryable, options.Postponement
 	for index, err := range options.RowErrors {
 		submission.Results[index].Err = err
 	}
@@ -64,8 +65,9 @@ func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, option
 	var results []outbox.Result
 	var synced outbox.Signal
 	summaryStore{s.config.Store}.ScreenIDs(batch.Operations)
+	refusal := cmp.Or(options.Refusal, s.waitForStoredEpoch(ctx))
 	s.runStep(func() {
-		results = s.machine.AdmitBatch(batch, options.Refusal, options.Authorize)
+		results = s.machine.AdmitBatch(batch, refusal, options.Authorize)
 		synced = s.machine.RequestSync(results, options.WaitTimeout)
 	})
 	endAdmission(options)

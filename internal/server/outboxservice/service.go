@@ -91,7 +91,7 @@ type Service struct {
 	logWrites     writemonitor.Monitor
 	delivery      deliveryMonitor
 	signing       externalSigning
-	appliedEpoch  atomic.Uint32 // That of the last commit that the machine has received.
+	applied       atomic.Pointer[ledger.Summary] // The last commit that the machine has received.
 
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
@@ -142,7 +142,7 @@ func Open(config Config) (*Service, error) {
 		stopped:       make(chan struct{}),
 		commitSignal:  make(chan struct{}),
 	}
-	s.appliedEpoch.Store(config.Store.GetHead().Configuration.Number)
+	s.applied.Store(config.Store.GetHead().Summary)
 	s.openExternalSigning()
 	s.monitor, s.receivedMessages = newPaymentMonitor(&s.config), make(chan []receivedMessage, 1)
 	var err error
