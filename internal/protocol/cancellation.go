@@ -15,13 +15,13 @@ func (o *Operation) BuildCancellation(expiresAtMs int64) *Operation {
 }
 
 // DecodeCancelledAttempt returns the attempt that o holds, if o is its cancellation, and otherwise nil.
-// An attempt without its envelope counts as unknown, because no node can supply that envelope.
+// An attempt without its envelope counts as unknown, because no node can supply that envelope. An expiry marker is no attempt.
 func (o *Operation) DecodeCancelledAttempt() *Operation {
 	if o.Kind != KindCancellation {
 		return nil
 	}
 	attempt, err := codec.Decode(o.Extensions.GetValue(ExtensionExpiredAttempt), ReadOperation)
-	if err != nil || attempt.GetKey() != o.GetKey() || attempt.LacksEnvelope() {
+	if err != nil || attempt.GetKey() != o.GetKey() || attempt.LacksEnvelope() || attempt.Kind == KindExpiryMarker {
 		return nil
 	}
 	return &attempt

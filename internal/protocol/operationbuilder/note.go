@@ -1,6 +1,10 @@
 package operationbuilder
 
-import "github.com/lindqvist-cooperative/ledger/internal/protocol"
+import (
+	"cmp"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
 
 // BuildNote returns the note of member with the ID, Label and ExpiresAt of fields.
 func BuildNote(member protocol.MemberIndex, fields Fields) (protocol.Operation, error) {
@@ -10,5 +14,5 @@ func BuildNote(member protocol.MemberIndex, fields Fields) (protocol.Operation, 
 		ID: parser.parseID("id", fields.ID), ExpiresAtMs: parser.parseExpiry(fields.ExpiresAt, false),
 	}
 	parser.addExtensions(&note, &fields)
-	return note, parser.err
+	return note, cmp.Or(parser.err, CheckIDs(note))
 }

@@ -68,10 +68,11 @@ func (s *submissionService) applyMessageDeadline(acceptance *protocol.Operation,
 	if path == "" {
 		return nil
 	}
-	known, err := s.findState(acceptance.GetKey())
+	// The head is read first, so that an acceptance which it has is found.
 	hasPassed := deadline.Before(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot))
+	_, err := s.findState(acceptance.GetKey())
 	switch {
-	case err == nil && (known.HasPosition() || acceptance.ExpiresAtMs <= known.Operation.ExpiresAtMs):
+	case err == nil:
 		return nil // It is a repeat.
 	case hasPassed && (errors.Is(err, outbox.ErrUndetermined) || errors.Is(err, outbox.ErrInterrupted)):
 		return err

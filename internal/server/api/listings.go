@@ -134,8 +134,7 @@ func (s *queryService) listPositions(writer http.ResponseWriter, request *http.R
 				balances.NextCursor = string(accounts[len(accounts)-1].Name) + positionCursorSeparator + from.Format(time.DateOnly)
 			}
 		} else if from.After(balances.Checkpoint.Time) {
-			query.rejectParameter("from", "at or before the ledger time "+balances.Checkpoint.Time.Format(time.RFC3339Nano))
-			return nil, query.err
+			return nil, describeOpenBalance("from", from, balances.Checkpoint)
 		}
 		openingBalances, err := s.Store.ReadOpeningBalances(accounts, head, s.getFirstSlotFrom(from))
 		page := client.PositionPage{From: from.UTC(), NextCursor: balances.NextCursor, Checkpoint: balances.Checkpoint}

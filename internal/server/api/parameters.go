@@ -166,8 +166,8 @@ func parseResponseOptions(request *http.Request) (responseOptions, error) {
 	}
 	if query.Has("after") {
 		var err error
-		if options.after, err = operationbuilder.ParseID(query.Get("after")); err != nil {
-			query.rejectParameter("after", "a UUID")
+		if options.after, err = operationbuilder.ParseID(query.Get("after")); err != nil || options.after == (protocol.OperationID{}) {
+			query.rejectParameter("after", "a UUID other than the nil UUID")
 		}
 	}
 	switch query.Get("wait") {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -13,8 +14,10 @@ import (
 // permitTimeout is how long a bulk request waits for its first permit before it is refused.
 const permitTimeout = 2 * time.Second
 
+var errNoCPUTime = fmt.Errorf("%w: the request got no CPU time within %s", outbox.ErrOverloaded, permitTimeout)
+
 // scheduledBody is a request body whose consumer holds a CPU permit between reads, and none while it waits for
-// the client. On a saturated node the first read fails, so a refused request is never decoded.
+// the client. On a node without CPU time the first read fails, so a refused request is never decoded.
 type scheduledBody struct {
 	io.ReadCloser
 	ctx        context.Context
@@ -57,16 +60,17 @@ func (b *scheduledBody) acquirePermit() (err error) {
 		b.isAdmitted = true
 		return nil
 	}
-	// A refusal must not wait: unread bodies fill the HTTP/2 window, which moves the queue into the client.
-	if err := b.service.Submissions.CheckFairShare(); err != nil {
-		return err
+	// A member beyond its share gets only an idle core, which serves its repeats. A refusal must not wait: unread bodies
+	// fill the HTTP/2 window, which moves the queue into the client.
+	timeout, refusal := permitTimeout, errNoCPUTime
+	if err := b.service.Submissions.CheckFairShare(); errors.Is(err, outbox.ErrSaturated) {
+		timeout, refusal = 0, err
 	}
-	ctx, cancel := context.WithTimeout(b.ctx, permitTimeout)
+	ctx, cancel := context.WithTimeout(b.ctx, timeout)
 	defer cancel()
-	b.permit, err = b.service.Scheduler.AcquirePermit(ctx, cpuscheduler.APIWork)
-	if err != nil {
-		return fmt.Errorf("%w: the request got no CPU time within %s", outbox.ErrOverloaded, permitTimeout)
+	if b.permit, err = b.service.Scheduler.AcquirePermit(ctx, cpuscheduler.APIWork); err != nil {
+		return refusal
 	}
 	b.isAdmitted = true
-	return b.service.Submissions.CheckFairShare()
+	return nil
 }

@@ -107,7 +107,8 @@ func (s *queryService) findUnindexedStates(reference string, debtor protocol.Mem
 		if isFound && isInChain && state.IsPermanent && !s.mayBePaid(state) {
 			ids = append(ids, protocol.DeriveRetryID(id))
 		}
-		if !isFound || slices.Contains(ids[:index], id) || (state.Status.IsTerminal() && state.Status != outbox.StatusExpired) || !memberhistory.IsParty(s.Self, state.Operation) {
+		isIndexed := state.Status.IsTerminal() && (state.Status != outbox.StatusExpired || state.HasPosition())
+		if !isFound || slices.Contains(ids[:index], id) || isIndexed || !memberhistory.IsParty(s.Self, state.Operation) {
 			continue
 		}
 		// A later attempt of an expired ID can have another EndToEndId.

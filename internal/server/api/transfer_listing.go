@@ -365,7 +365,7 @@ func (l *transferListing) examineLocalExpiry(expired outbox.State) error {
 	return err
 }
 
-// examineAttempt adds attempt if it is the latest of its ID, and the state of a look-up satisfies isListed.
+// examineAttempt adds the state of a look-up of attempt if that satisfies isListed, and is not the outcome of a later attempt.
 func (l *transferListing) examineAttempt(attempt *protocol.Operation, isListed func(outbox.State) bool) error {
 	l.examinedCount++
 	if !l.isAttemptSelected(attempt) {
@@ -382,7 +382,7 @@ func (l *transferListing) examineAttempt(attempt *protocol.Operation, isListed f
 	if err != nil && !errors.Is(err, outbox.ErrUndetermined) {
 		return errors.Join(outbox.ErrInterrupted, err)
 	}
-	if isFound && isListed(state) && state.Operation.ExpiresAtMs <= attempt.ExpiresAtMs {
+	if isFound && isListed(state) && (!state.Status.IsTerminal() || state.Operation.ExpiresAtMs <= attempt.ExpiresAtMs) {
 		l.states = append(l.states, state)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -19,6 +20,23 @@ func (l *Ledger) WithholdCommits(node *Node) (deliverCommits func()) {
 		defer l.mutex.Unlock()
 		l.deliverMissedCommits(node)
 		node.stop = stop
+	}
+}
+
+// HoldOutboxCommits keeps the outbox of node behind its store, which is the order of a real node, until the test calls applyCommits.
+// It holds one node at a time.
+func (l *Ledger) HoldOutboxCommits(node *Node) (applyCommits func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.heldCommits = map[*Node][][]*ledger.Diff{node: nil}
+	return func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		held := l.heldCommits[node]
+		l.heldCommits = nil
+		for _, diffs := range held {
+			l.applyToOutbox(node, diffs)
+		}
 	}
 }
 

@@ -45,6 +45,7 @@ type Ledger struct {
 	executor         *ledger.Executor
 	chain            []*ledger.Diff // Above the committed head.
 	commits          []commit
+	heldCommits      map[*Node][][]*ledger.Diff // See HoldOutboxCommits.
 	lastSlot         protocol.Slot
 	timeOffset       time.Duration
 	stalledSlotCount protocol.Slot
@@ -232,6 +233,10 @@ func (l *Ledger) Commit() {
 // applyToOutbox returns once the outbox of node has applied diffs, which it does asynchronously. Until then, it would
 // check a request against an earlier checkpoint than the store's.
 func (l *Ledger) applyToOutbox(node *Node, diffs []*ledger.Diff) {
+	if held, isHeld := l.heldCommits[node]; isHeld {
+		l.heldCommits[node] = append(held, diffs)
+		return
+	}
 	commitSignal := node.submissions.GetCommitSignal()
 	node.submissions.HandleCommit(diffs)
 	select {
