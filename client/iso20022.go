@@ -52,6 +52,7 @@ type MessageOptions struct {
 	ExpiresAt                              time.Time
 	RetriesRejected, IgnoresSettlementDate bool
 	AllowsEqualPayments                    bool
+	AllowsEqualPaymentsBefore              time.Time
 }
 
 // FileCancellationRequest names the payments to stop.
@@ -120,6 +121,7 @@ func (c *Client) SubmitMessage(ctx context.Context, message []byte, messageOptio
 	if messageOptions.AllowsEqualPayments { // A node of release 0.3.0 refuses this name.
 		request.query.Set("allow_equal_payments", "true")
 	}
+	setTimeParameter(request.query, "allow_equal_payments_before", messageOptions.AllowsEqualPaymentsBefore)
 	setTimeParameter(request.query, "expires_at", messageOptions.ExpiresAt)
 	for {
 		sentAt := time.Now()

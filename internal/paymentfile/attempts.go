@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -42,6 +43,23 @@ func (a *attempts) getNextID() string {
 		return a.firstID
 	}
 	return a.last.RetryID
+}
+
+// listIDs returns the IDs of the attempts, and those that a run can send or adopt next.
+func (a *attempts) listIDs() (ids []string) {
+	for _, attempt := range a.all {
+		ids = append(ids, attempt.ID)
+	}
+	latestID := a.getNextID()
+	if latestID != "" {
+		ids = append(ids, latestID)
+	} else if a.last != nil && a.last.Status != client.StatusFinal {
+		latestID = a.last.ID
+	}
+	if id, err := uuid.Parse(latestID); err == nil { // A skipped or final payment has no further attempt.
+		ids = append(ids, protocol.DeriveRetryID(id).String())
+	}
+	return ids
 }
 
 func (a *attempts) addAttempts(operations []*client.Operation) {

@@ -11,61 +11,117 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// CancelPayments stops the unfinished payments of options.Reference, and those that the file in data identifies without it.
-// data may be nil. The results have the outcome of each such ID: rejected with DS02, unless its payment came first.
-func CancelPayments(ctx context.Context, node Node, data []byte, options Options) ([]client.Result, error) {
-	network, err := node.GetNetwork(ctx)
-	if err != nil {
-		return nil, err
-	}
-	file := &File{network: &network, options: options}
-	if data == nil && !file.hasReference() {
-		return nil, errors.New("--reference is missing")
-	} else if network.ProtocolVersion < protocol.Version4 {
-		return nil, fmt.Errorf("a cancellation %w", ErrNeedsVersion4)
-	}
-	if err := passBarrier(ctx, node); err != nil {
-		return nil, err
-	}
-	reader := attemptReader{node, &network}
-	if data != nil {
-		if file, err = readPayments(ctx, reader, data, options); err != nil {
-			return nil, err
-		}
-	}
-	ids, err := listCancellableIDs(ctx, reader, file)
-	if err != nil {
-		return nil, err
-	}
-	return cancelIDs(ctx, node, ids)
+// Cancellation is the result of CancelPayments.
+type Cancellation struct {
+	// Results has the outcome of each unfinished ID: rejected with DS02, unless its payment came first. If there
+	// was none, it has the paid and reserved payments, so that a cancellation which came too late never looks successful.
+	Results []client.Result
+	// EarlierPaidCount is the number of paid and reserved payments that Results omits.
+	EarlierPaidCount int
 }
 
-// listCancellableIDs returns the IDs of file and of its reference that have no entry, and that a run can have sent.
-func listCancellableIDs(ctx context.Context, reader attemptReader, file *File) (ids []string, _ error) {
+// CancelPayments stops the unfinished payments of options.Reference, and those that the file in data identifies without it.
+// data may be nil.
+func CancelPayments(ctx context.Context, node Node, data []byte, options Options) (cancellation Cancellation, _ error) {
+	network, err := node.GetNetwork(ctx)
+	if err != nil {
+		return cancellation, err
+	}
+	if data == nil && normalizeReference(options.Reference) == "" {
+		return cancellation, errors.New("--reference is missing")
+	} else if network.ProtocolVersion < protocol.Version4 {
+		return cancellation, fmt.Errorf("a cancellation %w", ErrNeedsVersion4)
+	}
+	// A barrier becomes final no earlier than the rows in transit, so they are cancelled before it. The list after it is
+	// complete, and reports any error that lasts.
+	early, _ := listUnfinishedIDs(ctx, attemptReader{node: optimisticNode{node}, network: &network}, data, options)
+	if cancellation.Results, err = cancelIDs(ctx, node, early.ids); err != nil {
+		return cancellation, err
+	} else if err := passBarrier(ctx, node); err != nil {
+		return cancellation, err
+	}
+	late, err := listUnfinishedIDs(ctx, attemptReader{node, &network}, data, options)
+	if err != nil {
+		return cancellation, err
+	}
+	isHandled := map[string]bool{}
+	for _, result := range cancellation.Results {
+		isHandled[result.ID] = true
+		// An outdated checkpoint can hide an earlier cancellation of the ID, and a retry since.
+		if isCancelled(result.Operation) && network.Reference.IsCurrent {
+			isHandled[result.RetryID] = true
+		}
+	}
+	results, err := cancelIDs(ctx, node, slices.DeleteFunc(late.ids, func(id string) bool { return isHandled[id] }))
+	cancellation.Results = append(cancellation.Results, results...)
+	wasPaid := map[string]bool{}
+	for _, payment := range early.payments {
+		wasPaid[payment.ID] = len(cancellation.Results) > 0
+	}
+	for _, payment := range late.payments {
+		if wasPaid[payment.ID] {
+			cancellation.EarlierPaidCount++
+		} else if !isHandled[payment.ID] {
+			payment.Memo, payment.Payment = "", nil
+			cancellation.Results = append(cancellation.Results, client.Result{Operation: payment})
+		}
+	}
+	return cancellation, err
+}
+
+// optimisticNode takes the 404 of a checkpoint that is not current for an unused ID, which is safe to cancel.
+type optimisticNode struct{ Node }
+
+func (n optimisticNode) GetTransfer(ctx context.Context, debtor, id string, options client.Options) (client.Operation, error) {
+	operation, err := n.Node.GetTransfer(ctx, debtor, id, options)
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && client.IsAbsent(err) {
+		absence := *problem
+		absence.Checkpoint, err = nil, &absence
+	}
+	return operation, err
+}
+
+// unfinishedIDs has the IDs without an entry that a run can have sent, and the payments that are paid or reserved.
+type unfinishedIDs struct {
+	ids      []string
+	payments []*client.Operation
+}
+
+// listUnfinishedIDs covers the file in data, which may be nil, and options.Reference. The result is empty after an error.
+func listUnfinishedIDs(ctx context.Context, reader attemptReader, data []byte, options Options) (_ unfinishedIDs, err error) {
+	file := &File{network: reader.network, options: options}
+	if data != nil {
+		if file, err = readPayments(ctx, reader, data, options); err != nil {
+			return unfinishedIDs{}, err
+		}
+	}
 	rows, err := reader.readAttempts(ctx, file.listStatedIDs())
 	if err != nil {
-		return nil, err
+		return unfinishedIDs{}, err
 	}
+	var list unfinishedIDs
 	for index := range rows {
 		if id := rows[index].getNextID(); id != "" { // No manifest shows whether another node holds a retry of a stated ID.
-			ids = append(ids, id)
+			list.ids = append(list.ids, id)
 		}
 	}
 	if file.hasReference() && file.getKind() == protocol.KindTransfer {
 		reference, err := loadReference(ctx, reader, file.options.Reference, 0)
 		if err != nil {
-			return nil, err
+			return unfinishedIDs{}, err
 		} else if reference.last == nil && !hasAttempt(reference.rows) && len(file.derivedIndexes) == len(file.Payments) {
-			return nil, fmt.Errorf("nothing was sent under the reference %.100q", file.options.Reference)
+			return unfinishedIDs{}, fmt.Errorf("nothing was sent under the reference %.100q without an ID; rows that state their ID are found only by their file", file.options.Reference)
 		}
-		ids, rows = slices.Concat(ids, reference.listOpenIDs(), reference.listReleasedRetryIDs()), slices.Concat(rows, reference.rows)
+		list.ids, rows = slices.Concat(list.ids, reference.listOpenIDs(), reference.listReleasedRetryIDs()), slices.Concat(rows, reference.rows)
 	}
 	for index := range rows {
 		if last := rows[index].last; last != nil && isInTransit(last.Status) {
-			ids = append(ids, last.ID)
+			list.ids = append(list.ids, last.ID)
+		} else if last != nil && !isUnpaid(last) {
+			list.payments = append(list.payments, last)
 		}
 	}
-	return ids, nil
+	return list, nil
 }
 
 // cancelIDs returns once each of ids has a final entry. It stores every cancellation before it waits for one.

@@ -54,8 +54,8 @@ func (p *parser) parseCSV(data []byte) {
 		case errors.Is(err, io.EOF):
 			if rowCount == 0 {
 				p.invalid.addDefect("", errors.New("the file has no row below its header"))
-			} else if !reader.HasFinalLineEnding() && p.options.ControlSum == nil {
-				p.invalid.addDefect("", errors.New("the last row has no line ending, so the file may be truncated; if it is complete, end that line or state the total with --control-sum"))
+			} else if !reader.HasFinalLineEnding() {
+				p.checkUnterminatedRow(reader)
 			}
 			return
 		case rowCount == MaxPaymentCount:
@@ -70,6 +70,18 @@ func (p *parser) parseCSV(data []byte) {
 			}
 			p.addPayment(Payment{Number: row.Number, Transfer: transfer}, err)
 		}
+	}
+}
+
+// checkUnterminatedRow admits a last row without a line ending only if the control sum, or the form of its last cell, shows any truncation.
+func (p *parser) checkUnterminatedRow(reader *csvtable.Reader) {
+	const defect = "the last row has no line ending, so the file may be truncated; if it is complete, end that line"
+	column := reader.GetLastColumn()
+	// An unknown column must be empty. A memo can end between the two halves of a doubled quote.
+	if isVerifiable := column < 0 || column == amountColumn || column == currencyColumn || (reader.EndsWithQuote() && column != memoColumn); !isVerifiable {
+		p.invalid.addDefect("", fmt.Errorf("%s, since no sum confirms its %s", defect, columns[column].Name))
+	} else if p.options.ControlSum == nil {
+		p.invalid.addDefect("", errors.New(defect+" or state the total with --control-sum"))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -18,7 +19,7 @@ import (
 const searchConcurrency = 4
 
 const equalPaymentAdvice = "If these are the same payments, send the original file as it was first sent, which pays nothing twice. " +
-	"If they are additional payments, add --allow-equal-payments"
+	"If they are additional payments, add "
 
 // hasFingerprints reports whether the operations of f get a DuplicateCheck.
 func (f *File) hasFingerprints() bool {
@@ -46,9 +47,9 @@ func (p *Plan) addVersion3Checks(ctx context.Context) error {
 
 // newDuplicateCheck returns the check of the transfer at index. All rows without an ID of one reference have one origin.
 func (h *history) newDuplicateCheck(file *File, index int) *client.DuplicateCheck {
-	check := &client.DuplicateCheck{AllowsEqualPayments: file.options.AllowsEqualPayments}
-	if h.reference != nil {
-		check.SincePosition = h.reference.firstPosition
+	check := &client.DuplicateCheck{
+		Origin: h.statedOrigin, SincePosition: h.firstPosition, SinceTime: h.firstRunTime,
+		AllowsEqualPayments: file.options.AllowsEqualPayments, AllowsEqualBefore: file.options.AllowsEqualPaymentsBefore,
 	}
 	if file.Payments[index].ordinal > 0 {
 		check.Origin = h.reference.origin
@@ -58,77 +59,69 @@ func (h *history) newDuplicateCheck(file *File, index int) *client.DuplicateChec
 
 // checkEqualPayments adds a defect for each payment to send that equals a payment of another origin.
 func (p *Plan) checkEqualPayments(ctx context.Context) error {
-	if p.file.options.AllowsEqualPayments {
-		return nil
-	}
+	options := &p.file.options
 	var indexes []int
 	for index := range p.Results {
 		switch link := &p.file.Payments[index].link; {
 		case p.Results[index].Status != StatusUnsent:
-		case link.mayRepeatReturn: // The node would refuse it too, but only after the message's other returns were sent.
+		case link.mayRepeatReturn && !options.AllowsEqualPayments: // The node would refuse it too, but only after the message's other returns were sent.
 			p.addEqualPayment(index, "it has no RtrId, and transfer "+link.originalID+" already has a return")
 		case p.requests[index].DuplicateCheck != nil:
 			indexes = append(indexes, index)
 		}
 	}
-	payments, err := p.findEqualPayments(ctx, indexes)
-	if err == nil && p.exemptReleasedRows(indexes, payments) {
-		payments, err = p.findEqualPayments(ctx, indexes)
-	}
-	p.LacksDuplicateCheck = p.file.options.IsDryRun && client.HasCode(err, client.CodeMissingScope)
+	payments, err := p.findRepeatedPayments(ctx, indexes)
+	p.LacksDuplicateCheck = options.IsDryRun && client.HasCode(err, client.CodeMissingScope)
 	if err != nil && !p.LacksDuplicateCheck {
 		return fmt.Errorf("the search for equal payments failed: %w", err)
 	}
 	for _, payment := range payments {
 		description := payment.String()
-		if p.file.options.OmitsEarlierContent {
+		if options.OmitsEarlierContent {
 			description = "equals payment " + cmp.Or(payment.RetriedID, payment.ID)
 		}
-		p.addEqualPayment(indexes[payment.Index], "it "+description)
+		p.addEqualPayment(payment.Index, "it "+description)
 	}
-	if len(payments) > 0 || len(indexes) == 0 {
+	if len(payments) > 0 {
+		p.invalid.equalPaymentFlags = formatAllowingFlags(payments, options)
+	}
+	if len(payments) > 0 || len(indexes) == 0 || options.AllowsEqualPayments {
 		return nil
 	}
 	return p.checkMixedOrigins()
 }
 
-func (p *Plan) addEqualPayment(index int, detail string) {
-	p.addDefect(index, iso20022.NewError("AM05", "%s", detail))
-	p.invalid.HasEqualPayment = true
+// formatAllowingFlags returns the flag that allows payments and no later ones, and then the flag without that bound.
+func formatAllowingFlags(payments []client.EqualPayment, options *Options) string {
+	latest := slices.MaxFunc(payments, func(left, right client.EqualPayment) int { return left.Time.Compare(right.Time) })
+	bound := latest.Time.Add(time.Millisecond).UTC().Format(time.RFC3339Nano)
+	if options.OmitsEarlierContent {
+		bound = "TIME"
+	}
+	if options.AllowsEqualPayments {
+		return "--allow-equal-payments-before " + bound + ", since the earlier run has allowed equal payments too"
+	}
+	return "--allow-equal-payments-before " + bound + " for this file, or --allow-equal-payments for a job that repeats its rows daily"
 }
 
+func (p *Plan) addEqualPayment(index int, detail string) {
+	p.addDefect(index, iso20022.NewError("AM05", "%s", detail))
+	p.invalid.HasEqualPayment, p.invalid.equalPaymentFlags = true, "--allow-equal-payments"
+}
+
+// findEqualPayments returns payments whose Index is that in p.Results.
 func (p *Plan) findEqualPayments(ctx context.Context, indexes []int) ([]client.EqualPayment, error) {
 	parts := slices.Collect(slices.Chunk(indexes, maxChunkLength))
 	payments := make([][]client.EqualPayment, len(parts))
 	err := runConcurrently(ctx, searchConcurrency, len(parts), func(ctx context.Context, partIndex int) (err error) {
 		payments[partIndex], err = p.node.FindEqualPayments(ctx, p.listRequests(parts[partIndex]))
 		for offset := range payments[partIndex] {
-			payments[partIndex][offset].Index += partIndex * maxChunkLength
+			payment := &payments[partIndex][offset]
+			payment.Index = parts[partIndex][payment.Index]
 		}
 		return err
 	})
 	return slices.Concat(payments...), err
-}
-
-// exemptReleasedRows sets DuplicateCheck.EarlierID where one of payments is another row of this file that an earlier
-// release sent, and so has no origin. It reports whether there is one.
-func (p *Plan) exemptReleasedRows(indexes []int, payments []client.EqualPayment) (hasExemption bool) {
-	if !slices.ContainsFunc(payments, func(payment client.EqualPayment) bool { return !payment.HasOrigin }) {
-		return false
-	}
-	indexesByID := map[string]int{}
-	for index := range p.history.payments {
-		if last := p.history.payments[index].last; last != nil {
-			indexesByID[last.ID] = index
-		}
-	}
-	for _, payment := range payments {
-		check := p.requests[indexes[payment.Index]].DuplicateCheck
-		if index, isOwn := indexesByID[payment.ID]; isOwn && !payment.HasOrigin && p.requests[index].DuplicateCheck.Origin == check.Origin {
-			check.EarlierID, hasExemption = payment.ID, true
-		}
-	}
-	return hasExemption
 }
 
 // checkMixedOrigins refuses equal rows of which only one states an ID, since execution would reject the second.

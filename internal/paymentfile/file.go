@@ -52,6 +52,8 @@ type Options struct {
 	IgnoresSettlementDate bool
 	// AllowsEqualPayments states that payments equal to recently paid ones of another file are new.
 	AllowsEqualPayments bool
+	// AllowsEqualPaymentsBefore, unless zero, states that only for the transfers that were paid before that ledger time.
+	AllowsEqualPaymentsBefore time.Time
 	// IsDryRun means that the plan is never sent. NewPlan then passes no barrier, which writes an entry.
 	IsDryRun bool
 	// RetriesRejected sends again the payments that expired or were rejected, each under its retry ID.

@@ -1,9 +1,11 @@
 package paymentfile
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -15,6 +17,37 @@ type history struct {
 	payments []attempts
 	// reference is nil unless the file sends transfers under a reference.
 	reference *referenceHistory
+	// statedOrigin is the DuplicateCheck.Origin of the rows that state their ID.
+	statedOrigin string
+	// firstPosition is the first entry of the file, or nil. firstRunTime is zero unless an attempt can be much older than its entry.
+	firstPosition *uint64
+	firstRunTime  time.Time
+}
+
+// minEqualPaymentAge is below the age up to which every equal payment counts.
+const minEqualPaymentAge = 24 * time.Hour
+
+// findFirstRun sets h.firstPosition and h.firstRunTime.
+func (h *history) findFirstRun(network *client.Network) {
+	if h.reference != nil {
+		h.firstPosition = h.reference.firstPosition
+	}
+	for index := range h.payments {
+		if len(h.payments[index].all) == 0 {
+			continue
+		}
+		first := h.payments[index].all[0]
+		if position := cmp.Or(first.Position, first.MarkerPosition); position != nil && (h.firstPosition == nil || *position < *h.firstPosition) {
+			h.firstPosition = position
+		}
+		// An attempt that waited at a node that was down has its expiry or cancellation as its only entry.
+		if (first.Status == client.StatusExpired || isCancelled(first)) && !first.ExpiresAt.IsZero() {
+			sentAt := first.ExpiresAt.Add(-time.Duration(network.MaxLifetimeMs) * time.Millisecond)
+			if sentAt.Before(cmp.Or(h.firstRunTime, network.Reference.Time.Add(-minEqualPaymentAge))) {
+				h.firstRunTime = sentAt
+			}
+		}
+	}
 }
 
 // loadHistory looks up the attempts of each payment of file.
@@ -32,6 +65,8 @@ func loadHistory(ctx context.Context, reader attemptReader, file *File) (loaded 
 			loaded.payments[index] = loaded.reference.rows[offset]
 		}
 	}
+	loaded.statedOrigin = file.computeStatedOrigin()
+	loaded.findFirstRun(file.network)
 	return loaded, runConcurrently(ctx, lookupConcurrency, len(file.Payments), func(ctx context.Context, index int) error {
 		return restoreMemo(ctx, reader.node, &file.Payments[index], loaded.payments[index].last)
 	})

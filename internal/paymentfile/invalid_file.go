@@ -17,6 +17,8 @@ type InvalidFileError struct {
 	DefectCount int
 	// HasEqualPayment means that a defect is a payment that equals one of another origin.
 	HasEqualPayment bool
+	// equalPaymentFlags has the flags that would allow those payments.
+	equalPaymentFlags string
 	// isPermanent means that a defect is a permanentError, and isRejected also that no other version of
 	// the message was sent. Only then is it safe for a bank to refund its customers.
 	isPermanent, isRejected bool
@@ -47,7 +49,7 @@ func (e *InvalidFileError) Error() string {
 		fmt.Fprintf(&text, "\n  and %d more", omittedCount)
 	}
 	if e.HasEqualPayment {
-		text.WriteString("\n  " + equalPaymentAdvice)
+		text.WriteString("\n  " + equalPaymentAdvice + e.equalPaymentFlags)
 	}
 	return text.String()
 }

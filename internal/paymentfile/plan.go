@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 )
 
 // ErrNeedsVersion4 ends the refusal of what the ledger can decide only after that activation.
@@ -112,11 +113,33 @@ func (p *Plan) assignIDs(ctx context.Context) (err error) {
 		}
 	}
 	p.isStarted = hasAttempt(p.history.payments)
+	if err := p.checkSharedIDs(); err != nil || p.invalid.DefectCount > 0 {
+		return err
+	}
 	if err := p.file.options.runSteps(len(p.Results), p.planPayments); err != nil {
 		return err
 	}
 	p.checkCreditors()
 	return nil
+}
+
+// checkSharedIDs adds a defect for each payment that has an ID in common with an earlier one, as the ID of an
+// attempt or of the next retry. One payment would be reported for both.
+func (p *Plan) checkSharedIDs() error {
+	indexesByID := make(map[string]int, 2*len(p.Results))
+	return p.file.options.runSteps(len(p.Results), func(first, end int) {
+		for index := first; index < end; index++ {
+			for _, id := range p.history.payments[index].listIDs() {
+				if otherIndex, isUsed := indexesByID[id]; isUsed && otherIndex != index {
+					p.invalid.addDefect(p.file.formatLabel(p.file.Payments[index].Number), iso20022.NewError("AM05",
+						"it shares the ID %s with %s, since one of them states the derived ID or the retry_id of the other; restore the file, or give each its own ID",
+						id, p.file.formatLabel(p.file.Payments[otherIndex].Number)))
+					break
+				}
+				indexesByID[id] = index
+			}
+		}
+	})
 }
 
 // checkReference fails if the ledger's version or an unfinished run keeps p from sending its payments.

@@ -252,7 +252,7 @@ func (f *File) checkContentIDs(ctx context.Context, reader attemptReader) error 
 			advice = "add --allow-equal-payments"
 		}
 		return fmt.Errorf("release 0.1.0 sent a payment equal to %s under the reference %q, as transfer %s of %s; "+
-			"finish the file with that release, or if it holds new payments, %s",
+			"finish the file with that release or move its unpaid rows to a new file, or if it holds new payments, %s",
 			f.formatLabel(f.Payments[f.derivedIndexes[offset/len(references)]].Number), reference, operation.ID, sentAt.Format(time.RFC3339), advice)
 	})
 }

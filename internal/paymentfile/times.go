@@ -81,7 +81,7 @@ func (r *timeReader) readTime(path, layout string) timeLimit {
 		return timeLimit{}
 	}
 	if r.location == nil && layout != time.DateOnly {
-		r.zoneErr = cmp.Or[error](r.zoneErr, iso20022.NewError("DT01", "%s %.40q is in an unknown time zone; add a UTC offset such as +01:00 to it or to CreDtTm", path, text))
+		r.zoneErr = cmp.Or[error](r.zoneErr, iso20022.NewError("DT01", "%s %.40q is in an unknown time zone; add a UTC offset such as +01:00 to it or to CreDtTm, or name the zone with --time-zone", path, text))
 	}
 	return timeLimit{path: path, instant: instant, hasAssumedZone: r.isLocationAssumed}
 }

@@ -243,8 +243,8 @@ func (d *driver) startFileRun(n *node, run fileRun) (finished <-chan struct{}) {
 	node, startLedgerSize := recordingNode{n.newClient(rootSecret), d.model, run}, d.getHead().Checkpoint.LedgerSize
 	return d.startRequest(runTimeout, func(ctx context.Context) {
 		if run.isCancellation {
-			results, err := paymentfile.CancelPayments(ctx, node, run.encodeFile(), run.getOptions())
-			d.observeResults(n, results, err)
+			cancellation, err := paymentfile.CancelPayments(ctx, node, run.encodeFile(), run.getOptions())
+			d.observeResults(n, cancellation.Results, err)
 			return
 		}
 		plan, err := paymentfile.NewPlan(ctx, node, run.encodeFile(), run.getOptions())

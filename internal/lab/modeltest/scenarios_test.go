@@ -386,7 +386,6 @@ func (d *driver) changeFileDuringCancellation(primary, secondary *node, changedR
 	d.commitBlocks(1)
 	delayed := d.takeBatchesAndLoseDisk(primary)
 	d.startFileRun(secondary, fileRun{rows: []uint64{11, 13}, reference: "a", isCancellation: true})
-	d.commitBlocks(1) // The barrier.
 	cancellations := d.delayBatches()
 	d.deliverFork(cancellations)
 	finished := d.startFileRun(d.nodes[2], fileRun{rows: changedRows, reference: "a"})

@@ -17,7 +17,6 @@ import (
 	"unicode/utf8"
 
 	unicodeencoding "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 )
 
@@ -89,10 +88,11 @@ func NewReader(file io.Reader, columns []Column) (*Reader, error) {
 	if bytes.IndexByte(start, 0) >= 0 {
 		return nil, errors.New(`the file is not text in UTF-8; save it as "CSV UTF-8"`)
 	}
-	if !bytes.Contains(start, []byte("\n")) || bytes.Count(start, []byte("\r")) > 2*bytes.Count(start, []byte("\n")) {
-		start = bytes.ReplaceAll(start, []byte("\r"), []byte("\n"))
-		text = bufio.NewReader(transform.NewReader(text, runes.If(runes.Predicate(isCarriageReturn), runes.Map(func(rune) rune { return '\n' }), nil)))
+	normalizer := newLineEndingNormalizer(start)
+	if start, _, err = transform.Bytes(normalizer, start); err != nil {
+		return nil, err
 	}
+	text = bufio.NewReader(transform.NewReader(text, normalizer))
 	lines := strings.SplitAfterN(string(start), "\n", maxHeaderRowNumber+1)
 	found, err := findHeader(lines[:min(len(lines), maxHeaderRowNumber)], columns)
 	if err != nil {
@@ -124,7 +124,13 @@ func (r *lastByteReader) Read(buffer []byte) (int, error) {
 // If it is not, the file can have been cut within that row's last cell.
 func (r *Reader) HasFinalLineEnding() bool { return r.text.lastByte == '\n' }
 
-func isCarriageReturn(character rune) bool { return character == '\r' }
+// EndsWithQuote reports, after ReadRow has returned io.EOF, whether the file ends with a quote.
+func (r *Reader) EndsWithQuote() bool { return r.text.lastByte == '"' }
+
+// GetLastColumn returns the index of the Column that ends each row, or -1 if the header's last field is unknown.
+func (r *Reader) GetLastColumn() int {
+	return slices.Index(r.header.fieldIndexes, len(r.header.fields)-1)
+}
 
 func newRecordReader(text io.Reader, delimiter rune) *csv.Reader {
 	records := csv.NewReader(text)

@@ -122,6 +122,7 @@ func (s *submissionService) describeEqualPayment(payment *duplicatecheck.Payment
 	description := client.EqualPayment{
 		ID: payment.Operation.ID.String(), Status: client.StatusFinal, Position: payment.Position,
 		Time: s.Network.GetSlotTime(payment.Slot), HasOrigin: payment.HasOrigin, RetriedID: payment.RetriedID,
+		HasStatedID: payment.HasStatedID, MayBeSeparate: payment.MayBeSeparate,
 	}
 	if payment.IsReserved {
 		description.Status = client.StatusReserved

@@ -19,6 +19,9 @@ func (s *queryService) filterKnownIDs(writer http.ResponseWriter, request *http.
 		return query.err
 	}
 	known, states, err := s.findKnownIDs(strings.Split(query.Get("ids"), ","))
+	if err == nil && !includesOperations {
+		err = s.checkReleasedLookups(request, true, states...)
+	}
 	if err != nil {
 		return err
 	}

@@ -113,6 +113,9 @@ func (s *queryService) getTransfer(writer http.ResponseWriter, request *http.Req
 		return query.err
 	}
 	state, options, err := s.lookUpOperation(request)
+	if err == nil {
+		err = s.checkReleasedLookups(request, false, state)
+	}
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,8 @@ func TestReturnDoesNotTakeAnEarlierPaymentOfAStandingOrder(t *testing.T) {
 	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	formatOrder := func(number int, date string) string {
-		return formatEditedTransfer(number, fmt.Sprint("E2E-", number), "RENT", "<ChrgBr>", "<IntrBkSttlmDt>"+date+"</IntrBkSttlmDt><ChrgBr>")
+		message := formatEditedTransfer(number, fmt.Sprint("E2E-", number), "RENT", "<ChrgBr>", "<IntrBkSttlmDt>"+date+"</IntrBkSttlmDt><ChrgBr>")
+		return strings.Replace(message, "<MsgId>", "<MsgId>"+date, 1)
 	}
 	const order, refusal = "<OrgnlEndToEndId>RENT</OrgnlEndToEndId>", "no transfer that member-001 can return"
 	r.expectReport(r.debtor, formatOrder(1, "2020-01-01"), "ACSC: ACSC/")

@@ -94,7 +94,8 @@ func TestEndToEndIDWithAnAttributeIsFoundBySearchesAndReturns(t *testing.T) {
 	t.Parallel()
 	r := newLinkedMessageLedger(t)
 	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
-	r.expectReport(r.debtor, formatEditedTransfer(2, "<EndToEndId>E2E-2", `<EndToEndId xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="Max35Text">E2E-1`), "ACSC: ACSC/")
+	second := formatEditedTransfer(2, "<EndToEndId>E2E-2", `<EndToEndId xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="Max35Text">E2E-1`)
+	r.expectReport(r.debtor, strings.Replace(second, "<MsgId>M1", "<MsgId>M2", 1), "ACSC: ACSC/")
 	require.Len(t, must(r.creditor.SearchTransfers(t.Context(), client.SearchQuery{Reference: "E2E-1"})).Transfers, 2)
 	r.expectReport(r.creditor, formatReturnOf("<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId>"), "can identify more than one transfer")
 }

@@ -29,6 +29,7 @@ var xmlContentType = []string{"application/xml"}
 // flagReplacer names the query parameters in the errors of paymentfile, which name the flags of transfer --file.
 var flagReplacer = strings.NewReplacer("--reference", "?reference", "--cancel", "POST /v1/file-cancellations",
 	"--retry-rejected", "?retry_rejected=true", "--ignore-settlement-date", "?ignore_settlement_date=true",
+	"--allow-equal-payments-before ", "?allow_equal_payments_before=", ", or name the zone with --time-zone", "",
 	"--allow-equal-payments", "?allow_equal_payments=true", ":\n ", ":", "\n ", ";")
 
 func (s *submissionService) listMessageRoutes() []route {
@@ -42,6 +43,7 @@ func (s *submissionService) listMessageRoutes() []route {
 				{"retry_rejected", huma.TypeBoolean, "Sends again the transactions that expired or were rejected. A further retry needs a new MsgId."},
 				{"ignore_settlement_date", huma.TypeBoolean, "Also settles now the transactions whose settlement date is in the future."},
 				{"allow_equal_payments", huma.TypeBoolean, "States that transactions equal to recently paid ones are new payments."},
+				{"allow_equal_payments_before", huma.TypeString, "States that only for the payments before this ledger time, in RFC 3339."},
 			}, slices.DeleteFunc(slices.Clone(responseParameters), func(parameter queryParameter) bool { return parameter == omitMemosParameter })...)},
 		{id: "cancelFile", method: http.MethodPost, path: "/v1/file-cancellations", summary: "Stop the unfinished payments of a reference",
 			handle: s.cancelFile, scope: client.ScopeSubmit, request: client.FileCancellationRequest{}, response: client.Results{}},
@@ -61,7 +63,7 @@ func parseMessageOptions(request *http.Request) (paymentfile.Options, error) {
 		Reference: query.Get("reference"), DebitAccount: query.Get("debit_account"), CreditAccount: query.Get("credit_account"),
 		ExpiresAt:       query.parseTime("expires_at"),
 		RetriesRejected: query.parseBool("retry_rejected"), IgnoresSettlementDate: query.parseBool("ignore_settlement_date"),
-		AllowsEqualPayments:   query.parseBool("allow_equal_payments"),
+		AllowsEqualPayments: query.parseBool("allow_equal_payments"), AllowsEqualPaymentsBefore: query.parseTime("allow_equal_payments_before"),
 		RetriesOncePerMessage: true, OmitsEarlierContent: !getToken(request).HasScope(client.ScopeRead),
 	}
 	return options, query.err
@@ -122,13 +124,13 @@ func (s *submissionService) cancelFile(writer http.ResponseWriter, request *http
 		return err
 	}
 	node := &localNode{submissionService: s, request: request, deadline: time.Now().Add(defaultWaitTimeout)}
-	results, err := paymentfile.CancelPayments(request.Context(), node, nil, paymentfile.Options{Reference: body.Reference})
+	cancellation, err := paymentfile.CancelPayments(request.Context(), node, nil, paymentfile.Options{Reference: body.Reference})
 	if errors.Is(err, errWaitEnded) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	} else if err != nil {
 		return s.describePlanError(err)
 	}
-	return writeJSON(writer, http.StatusOK, &client.Results{Results: results})
+	return writeJSON(writer, http.StatusOK, &client.Results{Results: cancellation.Results})
 }
 
 // planMessage gives a large message the memory limit of a bulk request and the CPU share of a history read.

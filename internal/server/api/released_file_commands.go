@@ -3,10 +3,12 @@ package api
 import (
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
 )
 
@@ -29,6 +31,35 @@ func explainUnrequestedCheck(err error) error {
 	explained.Detail += ". The node checks this request because it can be from a file command of release 0.3.0 or earlier; " +
 		"upgrade the command or Go client, or send the header " + client.ExplicitChecksHeader + ": true from any other client"
 	return &explained
+}
+
+// checkReleasedLookups refuses request if a file command of releases 0.1.0 to 0.3.0 can have sent it, and one of states is a
+// row that a later command has retried. Those commands know no retry ID, so they would report the row as unpaid.
+// They send no header that names them, so a single look-up is recognized by Go's default User-Agent.
+func (s *queryService) checkReleasedLookups(request *http.Request, isIDList bool, states ...outbox.State) error {
+	if request.Header.Get(client.ExplicitChecksHeader) == "true" || (!isIDList && !strings.HasPrefix(request.UserAgent(), "Go-http-client/")) {
+		return nil
+	}
+	for _, state := range states {
+		key := state.Operation.GetKey()
+		if key.Member != s.Self || state.Status == outbox.StatusFinal || !state.Status.IsTerminal() {
+			continue
+		}
+		_, isRow := state.Operation.GetFingerprint()
+		for retryCount := 0; retryCount < protocol.MaxRetryCount; retryCount++ {
+			key.ID = protocol.DeriveRetryID(key.ID)
+			retry, err := s.findState(key)
+			if err != nil {
+				break
+			}
+			if _, hasFingerprint := retry.Operation.GetFingerprint(); isRow || hasFingerprint {
+				return newProblem(http.StatusConflict, client.CodeIDConflict, "operation %s was retried as %s, which may be paid and which a file command of "+
+					"release 0.3.0 or earlier cannot report; upgrade the command or Go client, or send the header %s: true from any other client",
+					state.Operation.ID, key.ID, client.ExplicitChecksHeader)
+			}
+		}
+	}
+	return nil
 }
 
 // mayBeReleasedRow is false for a transfer with a label, which checkSegmentLabels covers.

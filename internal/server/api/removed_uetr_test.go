@@ -46,7 +46,7 @@ func TestNewTransactionWithoutAUETRIsPaid(t *testing.T) {
 		{"reference=other-content", apitest.FormatTransferMessage(strings.Replace(removeUETRs(paid), "Ada Berg", "Bo Berg", 1))},
 		{"reference=next-month", apitest.FormatTransferMessage(strings.Replace(removeUETRs(paid), "E2E-1", "E2E-4", 1))},
 		{"reference=beside-original&allow_equal_payments=true", apitest.FormatTransferMessage(paid, removeUETRs(paid))},
-		{"reference=confirmed&allow_equal_payments=true", apitest.FormatTransferMessage(removeUETRs(paid))},
+		{"reference=confirmed&allow_equal_payments_before=2999-01-01T00:00:00Z", apitest.FormatTransferMessage(removeUETRs(paid))},
 		{"reference=confirmed", apitest.FormatTransferMessage(removeUETRs(paid))}, // A repeat, which pays nothing.
 	} {
 		status, body := postMessage(r.Nodes[0], request.query+"&wait=final", request.message)

@@ -1,7 +1,6 @@
 package duplicatecheck
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -30,6 +29,10 @@ type Payment struct {
 	HasOrigin bool
 	// RetriedID is the equal operation if the payment is a retry of it, which can have any content.
 	RetriedID string
+	// HasStatedID is set if both the equal operation and the checked one state their own ID.
+	HasStatedID bool
+	// MayBeSeparate is set if they also share neither a reference nor a MsgId.
+	MayBeSeparate bool
 }
 
 // Check checks the operations of one request against one checkpoint. It is not safe for concurrent use.
@@ -79,14 +82,4 @@ func (c *Check) checkMemoKeys() error {
 		}
 	}
 	return nil
-}
-
-// hashOrigin returns the zero Origin exactly for the empty name.
-func hashOrigin(name string) (origin protocol.Origin) {
-	if name != "" {
-		digest := sha256.Sum256([]byte("lindqvist/origin" + name))
-		origin = protocol.Origin(digest[:])
-		origin[0] |= 1
-	}
-	return origin
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // The prefixes of the keys in the member's history. No UTF-8 text starts like them. Stated IDs have keys of their own, so
-// a row with a stated ID reads none of the equal rows that it may follow, however many there are.
+// a single row with a stated ID reads none of the equal rows that it may follow, however many there are.
 const (
 	statedKeyPrefix        = "\xfes" // And the content.
 	derivedKeyPrefix       = "\xfed" // And the content. The ID is or may be derived from a file's reference.
@@ -59,7 +59,7 @@ func (x Index) ListKeys(entry ledger.Entry, isoMemo []byte, mayPredateVersion4 b
 		return nil
 	}
 	prefix := statedKeyPrefix
-	if fingerprint.Origin != (protocol.Origin{}) || (!hasFingerprint && transfer.ID.Version() == DerivedIDVersion && !content.HasUETR) {
+	if isDerivedOrigin(fingerprint.Origin) || (!hasFingerprint && transfer.ID.Version() == DerivedIDVersion && !content.HasUETR) {
 		prefix = derivedKeyPrefix
 	}
 	var keys []string

@@ -44,7 +44,7 @@ func ListPredecessorKeys(transfer *client.Operation) (keys []string) {
 // checkPredecessors continues a search without a result on the preceding ledgers. Their transfers count
 // as payments without an origin, made at this ledger's start and before protocol version 4.
 func (s *transferSearch) checkPredecessors() error {
-	if len(s.network.Predecessors) == 0 {
+	if len(s.network.Predecessors) == 0 || s.isExempt(0) {
 		return nil
 	} else if s.isReleasedCommand {
 		return fmt.Errorf("%w on the preceding ledger", ErrUnavailable)

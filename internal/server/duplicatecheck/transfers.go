@@ -3,11 +3,13 @@ package duplicatecheck
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/paymentcontent"
 )
@@ -18,24 +20,28 @@ const (
 	rowWindow = 5 * 24 * time.Hour
 	// messageWindow applies to a pacs.008 with an EndToEndId, which a new payment seldom repeats.
 	messageWindow = 14 * 24 * time.Hour
+	// allowedEqualWindow applies if both payments allow equal ones. It is below a day, so that a daily sweep passes.
+	allowedEqualWindow = 12 * time.Hour
 )
 
-// ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent. Only
-// payments with a fingerprint refuse such a row, since the others can be rows of the same file.
+// ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent.
 // No request can state it, because it is no UTF-8 text.
 const ReleasedCommandOrigin = "\xfe"
 
 // query holds everything on which the search for a transfer depends.
 type query struct {
-	content           paymentcontent.Content
-	digest            protocol.FingerprintDigest
-	origin            protocol.Origin
-	sincePosition     uint64
-	earlierID         protocol.OperationID
-	isReleasedCommand bool
+	content                   paymentcontent.Content
+	digest                    protocol.FingerprintDigest
+	origin                    protocol.Origin
+	sincePosition             uint64
+	earlierID                 protocol.OperationID
+	isReleasedCommand         bool
+	isStatedFile, allowsEqual bool
+	// Both times are in UTC, or zero.
+	sinceTime, allowsEqualBefore time.Time
 }
 
-func (q *query) isDerived() bool { return q.origin != protocol.Origin{} }
+func (q *query) isDerived() bool { return isDerivedOrigin(q.origin) }
 
 func (q *query) getWindow() time.Duration {
 	if q.content.HasEndToEndID {
@@ -48,8 +54,9 @@ func (q *query) getWindow() time.Duration {
 // It sets the fingerprint of transfer. That has a CheckedSlot of 0 unless the transfer passes.
 func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbuilder.DuplicateCheck) (*Payment, error) {
 	isReleasedCommand := options.Origin == ReleasedCommandOrigin
+	origin, isStatedFile := parseOrigin(options.Origin)
 	if !c.head.Configuration.IsVersion4() {
-		if options.Origin != "" && !isReleasedCommand {
+		if isDerivedOrigin(origin) && !isReleasedCommand {
 			return nil, errNeedsVersion4
 		}
 		return nil, nil
@@ -57,8 +64,9 @@ func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbui
 	if err := c.loadMemoKeys(); err != nil {
 		return nil, err
 	}
-	q := query{content: paymentcontent.Describe(transfer.CreditAccount, transfer.Memo), origin: hashOrigin(options.Origin), sincePosition: math.MaxUint64}
-	q.isReleasedCommand = isReleasedCommand
+	q := query{content: paymentcontent.Describe(transfer.CreditAccount, transfer.Memo), origin: origin, sincePosition: math.MaxUint64}
+	q.isReleasedCommand, q.isStatedFile, q.allowsEqual = isReleasedCommand, isStatedFile, options.AllowsEqualPayments
+	q.sinceTime, q.allowsEqualBefore = options.SinceTime.UTC(), options.AllowsEqualBefore.UTC()
 	q.digest = c.fingerprinter.ComputeDigest([]byte(encodeContent(transfer, q.content.Digest)))
 	if options.EarlierID != "" {
 		q.earlierID, _ = operationbuilder.ParseID(options.EarlierID) // BuildOperation has validated it.
@@ -67,10 +75,9 @@ func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbui
 		q.sincePosition = *options.SincePosition
 	}
 	fingerprint := protocol.Fingerprint{Digest: q.digest, KeyGeneration: c.fingerprinter.Generation, Origin: q.origin, AllowsEqual: options.AllowsEqualPayments}
-	var payment *Payment
-	var err error
-	if !options.AllowsEqualPayments {
-		payment, err = c.findEqualPayment(transfer, &q)
+	payment, err := c.findEqualPayment(transfer, &q)
+	if q.allowsEqual {
+		err = nil // The statement covers the payments that the node cannot compare.
 	}
 	if payment == nil && err == nil {
 		fingerprint.CheckedSlot = c.head.Checkpoint.Slot
@@ -98,19 +105,23 @@ func (c *Check) loadMemoKeys() (err error) {
 }
 
 func (c *Check) findEqualPayment(transfer *protocol.Operation, q *query) (*Payment, error) {
-	if len(c.gaps) > 0 {
+	if len(c.gaps) > 0 && !q.allowsEqual {
 		return nil, ErrHistoryGap
-	}
-	if payment, isCached := c.paymentsByQuery[*q]; isCached || c.memoKeysErr != nil {
-		return payment, c.memoKeysErr
+	} else if c.memoKeysErr != nil && !q.allowsEqual {
+		return nil, c.memoKeysErr
+	} else if payment, isCached := c.paymentsByQuery[*q]; isCached {
+		return payment, nil
 	}
 	search := transferSearch{Check: c, query: q, transfer: transfer}
 	payment, err := search.findPayment("")
 	if payment == nil && err == nil && search.matchCount > 0 && q.content.MessageID != "" {
 		payment, err = search.findPayment(q.content.MessageID)
 	}
-	if payment == nil && err == nil {
+	if payment == nil && err == nil && !q.allowsEqual {
 		err = search.checkPredecessors()
+	}
+	if payment == nil && err == nil && q.isStatedFile {
+		payment, err = search.findStatedPayment()
 	}
 	if err == nil && search.matchCount > 0 {
 		c.paymentsByQuery[*q] = payment
@@ -126,17 +137,34 @@ type transferSearch struct {
 	matchCount int
 	// hasOlderPayment is set if an equal payment is paid, but does not refuse the transfer.
 	hasOlderPayment bool
+	// searchesStatedIDs selects the other stated IDs for a transfer with a stated ID, instead of the derived ones.
+	searchesStatedIDs bool
 }
 
 // listKeys returns the keys of the transfers that can have another origin.
 func (s *transferSearch) listKeys(messageID string) (keys []string) {
 	for _, digest := range listSearchedDigests(&s.content, s.store.MayPredateVersion4(0)) {
 		suffix := encodeContent(s.transfer, digest) + messageID
-		if keys = append(keys, derivedKeyPrefix+suffix); s.isDerived() {
+		if !s.searchesStatedIDs {
+			keys = append(keys, derivedKeyPrefix+suffix)
+		}
+		if s.searchesStatedIDs || s.isDerived() {
 			keys = append(keys, statedKeyPrefix+suffix)
 		}
 	}
 	return keys
+}
+
+// findStatedPayment compares a file's row that states its ID with the other such rows.
+func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
+	s.searchesStatedIDs = true
+	if s.content.MessageID != "" {
+		payment, err = s.findPayment(s.content.MessageID)
+	}
+	if payment == nil && err == nil && s.origin != (protocol.Origin{}) {
+		return s.findPayment("")
+	}
+	return payment, err
 }
 
 // findPayment returns the latest equal payment of another origin, if it counts. With a messageID it examines only
@@ -151,15 +179,19 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		if earlier == nil || !s.isMatch(entry, earlier, messageID) {
 			continue
 		}
-		s.matchCount++
+		if s.matchCount++; s.searchesStatedIDs && messageID != "" && !hasSameRemittance(s.transfer.Memo, s.OpenISOMemo(earlier)) {
+			continue // Some systems reuse a MsgId.
+		}
 		fingerprint, hasOrigin := earlier.GetFingerprint()
 		hasPassedEarlierID = hasPassedEarlierID || earlier.ID == s.earlierID
-		switch isOwnOrigin := hasOrigin && fingerprint.Origin == s.origin; {
-		case s.isReleasedCommand && entry.Slot <= s.store.GetLastVersion3Block().Slot:
+		mayBeOldRow := !hasOrigin && s.store.MayPredateVersion4(entry.Slot)
+		switch isOwnOrigin := hasOrigin && fingerprint.Origin == s.origin && s.origin != (protocol.Origin{}); {
+		case s.allowsEqual && s.isExempt(entry.Slot):
 			return nil, nil
-		case isOwnOrigin && entry.Outcome.IsRejection(), !hasOrigin && (hasPassedEarlierID || s.isReleasedCommand):
+		case isOwnOrigin && entry.Outcome.IsRejection(), !hasOrigin && hasPassedEarlierID,
+			!hasOrigin && s.isReleasedCommand && !mayBeOldRow, s.allowsEqual && !fingerprint.AllowsEqual:
 			continue
-		case isOwnOrigin && (fingerprint.AllowsEqual || entry.Outcome == protocol.OutcomeReserved):
+		case isOwnOrigin && (fingerprint.AllowsEqual != s.allowsEqual || entry.Outcome == protocol.OutcomeReserved):
 			isLatest = false
 			continue
 		case isOwnOrigin:
@@ -174,11 +206,18 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		}
 		if payment.Position != entry.Position {
 			payment.RetriedID = earlier.ID.String()
+			if isMoved, err := s.isMovedRow(payment.Entry, earlier); err != nil {
+				return nil, err
+			} else if isMoved {
+				continue
+			}
 		}
+		payment.HasOrigin, payment.HasStatedID = hasOrigin, s.searchesStatedIDs
+		payment.MayBeSeparate = s.searchesStatedIDs && messageID == "" && !hasSameReference(s.origin, fingerprint.Origin)
 		// An earlier release took each spelling of a reference for another file, so a rerun of its files, or by its command, has no age limit.
-		mayBeOldFile := !hasOrigin && isLatest && s.isDerived() && s.store.MayPredateVersion4(entry.Slot)
-		mayBeOldRerun := s.isReleasedCommand && fingerprint.Origin != protocol.Origin{}
-		if payment.HasOrigin = hasOrigin; messageID != "" || mayBeOldFile || mayBeOldRerun || s.isRecent(payment) {
+		mayBeOldFile := mayBeOldRow && isLatest && s.isDerived()
+		mayBeOldRerun := s.isReleasedCommand && isDerivedOrigin(fingerprint.Origin)
+		if !s.isExempt(payment.Slot) && (messageID != "" || mayBeOldFile || mayBeOldRerun || s.isRecent(payment)) {
 			return payment, nil
 		}
 		s.hasOlderPayment = true
@@ -187,8 +226,51 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 	return nil, nil
 }
 
+// hasSameRemittance reports whether two memos of pacs.008 transactions have one RmtInf, or cannot be compared.
+func hasSameRemittance(memo, earlierMemo []byte) bool {
+	payment, err := iso20022.DecodeMemo(string(memo))
+	earlier, earlierErr := iso20022.DecodeMemo(string(earlierMemo))
+	return err != nil || earlierErr != nil || reflect.DeepEqual(payment.Transaction.FindChild("RmtInf"), earlier.Transaction.FindChild("RmtInf"))
+}
+
+// isMovedRow reports whether the paid retry of attempt is another row of its file, which has taken the ordinal of
+// attempt. That row was then sent before, under another ID, and the retry is no correction of attempt.
+func (c *Check) isMovedRow(retry ledger.Entry, attempt *protocol.Operation) (bool, error) {
+	retried, _ := attempt.GetFingerprint()
+	fingerprint, _ := retry.Operation.GetFingerprint()
+	if !isDerivedOrigin(retried.Origin) || fingerprint.Origin != retried.Origin || fingerprint.KeyGeneration != retried.KeyGeneration || fingerprint.Digest == retried.Digest {
+		return false, nil
+	}
+	for entry, err := range c.store.IterateCandidates(c.head, c.ListKeys(retry, c.OpenISOMemo(retry.Operation), false)...) {
+		if err != nil {
+			return false, err
+		}
+		other := c.getOwnTransfer(entry.Operation)
+		if other == nil || entry.Position >= retry.Position {
+			continue
+		}
+		if sent, _ := other.GetFingerprint(); sent.Origin != fingerprint.Origin || sent.Digest != fingerprint.Digest {
+			continue
+		}
+		// The row has left its ordinal if no attempt there has paid its content.
+		payment, err := c.followRetries(entry)
+		if err != nil || payment == nil {
+			return err == nil, err
+		} else if paid, _ := payment.Operation.GetFingerprint(); paid.Digest != fingerprint.Digest {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
 func (s *transferSearch) isRecent(payment *Payment) bool {
-	return payment.IsReserved || payment.Position >= s.sincePosition || s.isWithin(s.getWindow(), payment.Slot)
+	isAfterFirstRun := payment.Position >= s.sincePosition || (!s.sinceTime.IsZero() && !s.network.GetSlotTime(payment.Slot).Before(s.sinceTime))
+	return payment.IsReserved || isAfterFirstRun || s.isWithin(s.getWindow(), payment.Slot)
+}
+
+// isExempt reports whether the request allows the equal payments of slot.
+func (s *transferSearch) isExempt(slot protocol.Slot) bool {
+	return s.network.GetSlotTime(slot).Before(s.allowsEqualBefore) || (s.allowsEqual && !s.isWithin(allowedEqualWindow, slot))
 }
 
 // isMatch reports whether entry, whose transfer is earlier, has one of the keys of the search.
@@ -199,7 +281,7 @@ func (s *transferSearch) isMatch(entry ledger.Entry, earlier *protocol.Operation
 	// A comparable digest spares the decryption of the memo.
 	fingerprint, isPresent := earlier.GetFingerprint()
 	if isPresent && fingerprint.KeyGeneration == s.fingerprinter.Generation && !s.content.HasCrossFormatDigest() {
-		isEqual := fingerprint.Digest == s.digest && (s.isDerived() || fingerprint.Origin != s.origin)
+		isEqual := fingerprint.Digest == s.digest && (s.isDerived() || isDerivedOrigin(fingerprint.Origin) != s.searchesStatedIDs)
 		if !isEqual || messageID == "" {
 			return isEqual
 		}

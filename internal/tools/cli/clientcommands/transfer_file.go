@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	_ "time/tzdata" // --time-zone must not depend on the machine.
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -31,12 +32,13 @@ const nodePollInterval = 250 * time.Millisecond
 // fileFlags are the flags of transfer --file.
 type fileFlags struct {
 	path, reportPath, decimalSeparator, controlSum string
+	timeZone, equalPaymentsBound                   string
 	shouldCancel                                   bool
 	options                                        paymentfile.Options
 }
 
 func addFileFlags(command *cobra.Command) *fileFlags {
-	file, flags := &fileFlags{options: paymentfile.Options{Location: time.Local}}, command.Flags()
+	file, flags := &fileFlags{}, command.Flags()
 	flags.StringVar(&file.path, "file", "", "send the transfers of a CSV or pacs.008 `FILE`, the returns of a pacs.004 or the recalls of a camt.056; --from is then the default debit account")
 	flags.StringVar(&file.reportPath, "report", "", "with --file, write the results to `FILE`: CSV for CSV, pacs.002 for XML")
 	flags.StringVar(&file.options.Reference, "reference", "", "with --file, the `NAME` of this file in every run of it, such as payroll-2030-01; required unless every payment has an ID")
@@ -46,11 +48,13 @@ func addFileFlags(command *cobra.Command) *fileFlags {
 	flags.BoolVar(&file.options.RetriesRejected, "retry-rejected", false, "with --file, send again the payments that expired, or were rejected or cancelled")
 	flags.BoolVar(&file.options.IgnoresSettlementDate, "ignore-settlement-date", false, "with a pacs.008 file, also pay now the transactions whose settlement date or time is in the future")
 	flags.BoolVar(&file.options.AllowsEqualPayments, "allow-equal-payments", false, "with --file, state that rows equal to recently paid ones are new payments")
+	flags.StringVar(&file.equalPaymentsBound, "allow-equal-payments-before", "", "with --file, state that only for the transfers that were paid before this RFC 3339 `TIME`")
+	flags.StringVar(&file.timeZone, "time-zone", "", "with an XML file, the IANA time `ZONE` of times and dates to which the message gives no UTC offset, such as Europe/Stockholm")
 	flags.BoolVar(&file.shouldCancel, "cancel", false, "stop the unfinished payments of --reference, and those whose IDs --file states")
 	flags.BoolVar(&file.options.IsDryRun, "dry-run", false, "with --file, validate and show what would be sent")
 	for _, name := range []string{
 		"file", "report", "reference", "credit-account", "decimal-separator", "control-sum", "retry-rejected", "ignore-settlement-date", "dry-run",
-		"allow-equal-payments", "cancel",
+		"allow-equal-payments", "allow-equal-payments-before", "time-zone", "cancel",
 	} {
 		command.MarkFlagsMutuallyExclusive("to", name)
 	}
@@ -77,6 +81,14 @@ func (f *fileFlags) completeOptions(submission *submissionFlags) (err error) {
 		return fmt.Errorf("--control-sum %q is not a decimal number such as 1234.50", f.controlSum)
 	}
 	f.options.ControlSum = controlSum
+	if f.timeZone != "" {
+		if f.options.Location, err = time.LoadLocation(f.timeZone); err != nil {
+			return fmt.Errorf("--time-zone: %w; expected a name such as UTC or Europe/Stockholm", err)
+		}
+	}
+	if f.options.AllowsEqualPaymentsBefore, err = parseTimeFlag("allow-equal-payments-before", f.equalPaymentsBound); err != nil {
+		return err
+	}
 	if f.options.ExpiresAt, err = parseTimeFlag("expires-at", submission.expiresAt); err != nil || f.reportPath == "" {
 		return err
 	}

@@ -21,10 +21,11 @@ func (e *environment) cancelFile(command *cobra.Command, apiClient *client.Clien
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), submission.timeout)
 	defer cancel()
-	results, err := paymentfile.CancelPayments(ctx, apiClient, data, flags.options)
+	cancellation, err := paymentfile.CancelPayments(ctx, apiClient, data, flags.options)
 	if err != nil {
 		return err
 	}
+	results := cancellation.Results
 	rows, paidCount := [][]string{{"ID", "STATUS", "DETAIL"}}, 0
 	for _, result := range results {
 		if result.Status == client.StatusFinal || result.Status == client.StatusReserved {
@@ -37,7 +38,7 @@ func (e *environment) cancelFile(command *cobra.Command, apiClient *client.Clien
 	} else {
 		err = printTable(command.OutOrStdout(), rows)
 	}
-	command.PrintErrf("Stopped payments: %d. Those that were already final or reserved are unaffected.\n", len(results)-paidCount)
+	command.PrintErrf("Stopped payments: %d. Paid or reserved, and so NOT stopped: %d.\n", len(results)-paidCount, paidCount+cancellation.EarlierPaidCount)
 	if err == nil && paidCount > 0 {
 		err = fmt.Errorf("%d of %d payments were paid or reserved before their cancellation; recall them", paidCount, len(results))
 	}

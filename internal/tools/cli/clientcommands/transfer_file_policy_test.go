@@ -34,7 +34,7 @@ func TestReservationCannotOutlastADeadlineWithoutAUTCOffset(t *testing.T) {
 	deadline := time.Now().Truncate(time.Second).Add(9 * time.Minute)
 	message := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
 	message = strings.Replace(message, "</GrpHdr>", "<XpryDtTm>"+deadline.Format("2006-01-02T15:04:05")+"</XpryDtTm></GrpHdr>", 1)
-	expectOutput(t, newFileCommand(t, message)+" --no-wait", apitest.FormatUETR(1))
+	expectOutput(t, newFileCommand(t, message)+" --no-wait --time-zone Local", apitest.FormatUETR(1))
 	transfer, err := debtor.Client.GetTransfer(t.Context(), debtor.Member, apitest.FormatUETR(1), client.Options{Wait: true, SkipDecisions: true})
 	require.NoError(t, err)
 	require.WithinDuration(t, deadline, transfer.SettleBy, 0)

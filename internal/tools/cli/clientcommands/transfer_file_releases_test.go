@@ -91,7 +91,9 @@ func TestHalfSentFileOfEachReleasePaysEachRowOnce(t *testing.T) {
 		if version == "0.1.0" {
 			expectError(t, send, "finish the file with that release")
 			output, err := released.runLine(t, send+" --resume")
-			require.NoError(t, err, output)
+			require.Error(t, err, "the node cannot tell the second of two equal rows from a repeat of the first: %s", output)
+			_, unpaidRows, _ := strings.Cut(payrollRows+lastRow, "\n")
+			require.Equal(t, "final final final", formatStatuses(runFile(t, formatCommand("remainder", unpaidRows)+" --allow-equal-payments")))
 		} else {
 			rows := strings.SplitAfter(payrollRows, "\n")
 			expectError(t, formatCommand("StRaße", rows[0]+rows[1]+lastRow+rows[2]), "may still be in transit")
@@ -258,4 +260,47 @@ func TestRetryOfAnEarlierReleaseInTransitPaysNoRowTwice(t *testing.T) {
 		}
 		expectOutput(t, "account payroll", "Balance: 9.00 USD")
 	}
+}
+
+func TestNoReleasedCommandPaysAFileOfVersion3Again(t *testing.T) {
+	runOnReleases(t, allReleases, func(t *testing.T, _ string, released releasedCommand) {
+		ledger := startVersion3Ledger(t)
+		output, err := released.runLine(t, newFileCommand(t, payrollHeader+payrollRows))
+		require.NoError(t, err, output)
+		ledger.CommitActivation(protocol.Version4)
+		advanceDays(ledger, 30)
+		for _, content := range []string{payrollHeader + payrollRows, addIDs(payrollHeader + payrollRows)} {
+			output, err = released.runLine(t, strings.Replace(newFileCommand(t, content), "January", "Payroll", 1))
+			require.Error(t, err, output)
+		}
+		expectOutput(t, "account usd", "Balance: 999974.75 USD")
+	})
+}
+
+func TestReleasedCommandDoesNotReportARetriedRowAsRejected(t *testing.T) {
+	runOnReleases(t, allReleases, func(t *testing.T, _ string, released releasedCommand) {
+		startLedger(t, 1).StartFinalizingWithHeartbeat()
+		send := newFileCommand(t, addIDs(formatRows("1000001")))
+		require.Equal(t, "rejected/AM04", formatStatuses(runFile(t, send)))
+		expectOutput(t, "account issue usd --amount 1 --currency USD", "Status: final")
+		require.Equal(t, "final", formatStatuses(runFile(t, send+" --retry-rejected")))
+		output, err := released.runLine(t, send)
+		require.Error(t, err, output)
+		require.Contains(t, output, "upgrade the command")
+		require.NotContains(t, output, "AM04")
+	})
+}
+
+func TestRetryOfAVersion3RowDoesNotRefuseItsEqualRow(t *testing.T) {
+	t.Parallel()
+	ledger := startVersion3Ledger(t)
+	expectOutput(t, "account open payroll --currency USD", "Status: final")
+	const fund = "transfer --from usd --to member-000/payroll --amount 1 --currency USD"
+	send := newFileCommand(t, addIDs(payrollHeader+strings.Repeat("payroll,member-001,usd,1,USD,\n", 2)))
+	require.Equal(t, "rejected/AM04 rejected/AM04", formatStatuses(runFile(t, send)))
+	ledger.CommitActivation(protocol.Version4)
+	expectOutput(t, fund, "Status: final")
+	require.Equal(t, "final rejected/AM04", formatStatuses(runFile(t, send+" --retry-rejected")))
+	expectOutput(t, fund, "Status: final")
+	require.Equal(t, "final final", formatStatuses(runFile(t, send+" --retry-rejected")))
 }

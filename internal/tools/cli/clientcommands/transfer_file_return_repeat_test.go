@@ -20,7 +20,8 @@ func formatReturnWith(identifiers string) string {
 func payStandingOrder(t *testing.T, ledger *apitest.Ledger, number int, date string) {
 	selectNode(t, ledger.Nodes[0])
 	transaction := strings.NewReplacer("E2E-2", "E2E-1", "<ChrgBr>", "<IntrBkSttlmDt>"+date+"</IntrBkSttlmDt><ChrgBr>").Replace(apitest.FormatCreditTransfer(number))
-	expectOutput(t, newFileCommand(t, apitest.FormatTransferMessage(transaction)), "final")
+	message := strings.Replace(apitest.FormatTransferMessage(transaction), "<MsgId>", "<MsgId>"+date, 1)
+	expectOutput(t, "transfer --file "+writeFile(t, "order.xml", []byte(message)), "final")
 	ledger.AdvanceTime(0) // It returns once the commit in progress has reached every node.
 	selectNode(t, ledger.Nodes[1])
 }
@@ -84,7 +85,7 @@ func TestRepeatedReturnFindsItsOriginalBeyondTheFirstSearchPage(t *testing.T) {
 	for index := range transactions {
 		transactions[index] = strings.Replace(apitest.FormatCreditTransfer(1), apitest.FormatUETR(1), apitest.FormatUETR(index+2), 1)
 	}
-	_, err := ledger.Nodes[0].Client.SubmitMessage(t.Context(), []byte(apitest.FormatTransferMessage(transactions...)), client.MessageOptions{}, client.Options{Wait: true})
+	_, err := ledger.Nodes[0].Client.SubmitMessage(t.Context(), []byte(apitest.FormatTransferMessage(transactions...)), client.MessageOptions{AllowsEqualPayments: true}, client.Options{Wait: true})
 	require.NoError(t, err)
 	ledger.AdvanceTime(0)
 

@@ -110,7 +110,7 @@ func TestFileThatRelease010StartedIsRefused(t *testing.T) {
 func TestControlSumDetectsMissingRows(t *testing.T) {
 	t.Parallel()
 	startLedger(t, 1).StartFinalizingWithHeartbeat()
-	send := newFileCommand(t, strings.TrimSpace(payrollHeader+payrollRows))
+	send := newFileCommand(t, "memo,debit_account,creditor,credit_account,currency,amount\nAda,usd,member-001,usd,USD,20\nBo,usd,member-002,usd,USD,5.25")
 	expectError(t, send, "may be truncated")
 	expectError(t, send+" --control-sum 35.25", "add up to 25.25")
 	expectError(t, send+" --control-sum 25,25", "is not a decimal number")

@@ -1,0 +1,54 @@
+package duplicatecheck
+
+import (
+	"crypto/sha256"
+	"strings"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+// Execution compares origins only for equality. The node gives their bytes a structure, which stored entries fix forever.
+const (
+	// derivedOriginBit is set in the first byte exactly if the ID was derived from a reference.
+	derivedOriginBit = 1
+	// Otherwise referenceOriginBit is set if the first referenceHashSizeBytes bytes identify the reference of a file
+	// with stated IDs. The remaining bytes identify its IDs.
+	referenceOriginBit     = 2
+	referenceHashSizeBytes = 3
+)
+
+func isDerivedOrigin(origin protocol.Origin) bool { return origin[0]&derivedOriginBit != 0 }
+
+// hasSameReference reports whether two origins of stated IDs have one reference.
+func hasSameReference(left, right protocol.Origin) bool {
+	return left[0]&referenceOriginBit != 0 && [referenceHashSizeBytes]byte(left[:]) == [referenceHashSizeBytes]byte(right[:])
+}
+
+// hashOrigin returns the zero Origin exactly for the empty name.
+func hashOrigin(name string) (origin protocol.Origin) {
+	if name != "" {
+		digest := sha256.Sum256([]byte("lindqvist/origin" + name))
+		origin = protocol.Origin(digest[:])
+		origin[0] |= derivedOriginBit
+	}
+	return origin
+}
+
+// parseOrigin returns the origin with name, and whether it is that of a file with stated IDs. The only row of a
+// file without a reference has the zero Origin, so that execution lets equal ones pay at the same time.
+func parseOrigin(name string) (origin protocol.Origin, isStatedFile bool) {
+	digests, isStatedFile := strings.CutPrefix(name, operationbuilder.StatedOriginPrefix)
+	if !isStatedFile {
+		return hashOrigin(name), false
+	}
+	reference, ids, _ := strings.Cut(digests, ":")
+	origin = hashOrigin(ids)
+	origin[0] &^= derivedOriginBit | referenceOriginBit
+	if reference != "" {
+		referenceHash := hashOrigin(reference)
+		copy(origin[:referenceHashSizeBytes], referenceHash[:])
+		origin[0] = origin[0]&^derivedOriginBit | referenceOriginBit
+	}
+	return origin, true
+}
