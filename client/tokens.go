@@ -107,8 +107,8 @@ func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
 	return list.Tokens, err
 }
 
-// RevokeToken invalidates a token forever. It ends its pending operations, its signed counter legs, and its event streams,
-// waiting look-ups and downloads.
+// RevokeToken invalidates a token forever. It ends its pending operations, signed counter legs and approvals, its event streams,
+// waiting look-ups and downloads, and the tokens that it created. A 503 names what can still pay.
 func (c *Client) RevokeToken(ctx context.Context, name string) (Token, error) {
 	return fetchJSON[Token](ctx, c, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name)})
 }

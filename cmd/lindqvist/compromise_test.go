@@ -21,8 +21,7 @@ func TestRunbookInvalidatesAStolenNamedToken(t *testing.T) {
 	c.stealToken(c.createToken(primary.newTokenClient(secret), "derived"))
 
 	primary.runScript(0, "lindqvist token revoke stolen")
-	require.Regexp(t, `(?m)^derived +valid .*stolen`, primary.runScript(0, "lindqvist token list"))
-	primary.runScript(0, "lindqvist token revoke derived")
+	require.Regexp(t, `(?m)^derived +revoked .*stolen`, primary.runScript(0, "lindqvist token list"))
 	c.requireRecovery()
 }
 

@@ -1,11 +1,20 @@
-# The steps for a compromised secondary left two secrets that paid
+# A token that a revoked token had created kept paying
 
-**Found by** an independent tester (a model), testing earlier leads.
+**Found by** an independent tester (a model), testing the known issues.
 
-**How it showed.** After `remove-secondary` and new payment and memo keys, the machine's copy of the root token and a token that it had created each paid 400,000 USD.
+**Symptom.** A stolen `operate` token created another. After the first one's revocation and the removal of the node, the second paid 900,000 USD.
 
-**Cause.** The procedure omitted both, and so did the one for a compromised primary.
+**Cause.** A revocation ignored `CreatedBy`.
 
-**Fix.** The runbook has one procedure for any compromised machine, with the commands that replace the root token and revoke every named one. Revoking a node's tokens with its removal was rejected: most removals are routine and would stop payments, and a compromised node can forge a token's origin.
+**Fix.** A token stores its creator's hash and ends with it, at every node and also through the ledger alone. The revocation fences each descendant before it succeeds.
+It can fence only those that it knows, so a named token gets a new token with `submit` or `approve` only once every other node has sent that token back.
+A token of 0.4.0 names its creator only by name. It ends at an explicit revocation of that name or of an ancestor, and never by the upgrade itself.
 
-**Tests.** `TestNoTokenOfACompromisedSecondaryOutlastsTheRunbook` runs the runbook's commands on real nodes. The reproducer, which follows the manual, gets 401 for both.
+**Rejected.**
+
+- Failing the revocation of an `operate` token while a node is silent. That puts the cost on the urgent action instead of the rare one.
+- Ending the tokens of a removed node. A compromised node can state any origin, and a planned removal would end the member's payments. The runbook replaces all tokens after a compromised machine.
+
+**Cost.** The routine revocation of an administrator's token ends the tokens that it created. While one of the member's nodes is down, only the root token can grant `submit` or `approve`.
+
+**Tests.** `TestRevocationEndsTheTokensThatTheTokenCreated`, `TestLedgerRevocationOfItsCreatorEndsATokenThatOnlyAnotherNodeKnows`, `TestNamedTokenCreatesAPayingTokenOnlyWithTheOtherNodes`, `TestRevocationEndsTheDescendantsOfRelease4ButNoNamesake`.

@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -31,7 +29,7 @@ func withScope(scope client.Scope, routes ...route) []route {
 	return routes
 }
 
-// authorizeRequest returns request with its token, if that is valid and has the scope of route.
+// authorizeRequest returns request with its token, if that is valid, has the scope of route and passes the check of decideGrant.
 func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Request, route *route) (*http.Request, error) {
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	token := s.Tokens.FindToken(secret)
@@ -40,8 +38,10 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 	} else if token == nil {
 		token = s.Tokens.FindToken(secret) // It may have been deferred until just now.
 	}
+	var grant tokenGrant
 	if token != nil {
-		s.logAccess(request, route, token)
+		grant = decideGrant(request, route, token)
+		s.logAccess(request, route, token, grant.readsMemos)
 	}
 	if err := s.applyLedgerRevocation(token); err != nil {
 		return nil, err
@@ -58,26 +58,16 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 		problem = describeInvalidToken(token)
 	case route.path != "" && !token.HasScope(route.scope): // Any token gets the 404 of an unknown path.
 		problem = newProblem(http.StatusForbidden, client.CodeMissingScope, "%s %s needs the scope %q, which token %q does not have", route.method, route.path, route.scope, token.GetName())
-	case !token.IsRoot() && token.HasScope(client.ScopeReadMemos) && readsMemos(request, route):
-		if err := s.checkMemoLease(token); err != nil {
-			return nil, err
-		}
-		fallthrough
 	default:
-		return request.WithContext(context.WithValue(request.Context(), tokenKey{}, token)), nil
+		authorized, err := s.applyGrant(request, token, grant)
+		if err != nil {
+			s.logDenial(request, token, err)
+		}
+		return authorized, err
 	}
 	writer.Header().Set("WWW-Authenticate", "Bearer")
 	s.logDenial(request, token, problem)
 	return nil, problem
-}
-
-// readsMemos reports whether request asks for stored memos, or searches them.
-func readsMemos(request *http.Request, route *route) bool {
-	if route.method != http.MethodGet || !slices.Contains(route.parameters, omitMemosParameter) {
-		return false
-	}
-	query := newQueryParser(request)
-	return !query.parseBool("omit_memos") || query.Get("reference") != "" || query.Get("format") == iso20022.TypeTransfer
 }
 
 // logHandlerDenial logs err if the handler of request has denied its token.
@@ -113,7 +103,7 @@ func getToken(request *http.Request) *tokenstore.Token {
 
 // parseOmitMemos reports whether the response to request must have no memo, by its parameter or its token.
 func (p *queryParser) parseOmitMemos(request *http.Request) bool {
-	return p.parseBool("omit_memos") || !getToken(request).HasScope(client.ScopeReadMemos)
+	return p.parseBool("omit_memos") || !mayReadMemos(request)
 }
 
 // newRevocableContext returns a context of request that also ends when its token is revoked or expires.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,7 @@ func TestDenialByAHandlerIsLoggedDespiteAFloodWithoutAToken(t *testing.T) {
 	var log bytes.Buffer
 	s := newServer(Config{
 		Network: newFixtureNetwork(), Store: openGenesisStore(t), Tokens: openTokenStore(t), Logger: slog.New(slog.NewTextHandler(&log, nil)),
+		Node: readyNode{}, GetTime: time.Now,
 	}, newBudget(nil, 1))
 	s.problemCounter = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "problems"}, []string{"code"})
 	s.registerMonitoring()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -14,8 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// errNoFence means that a revocation proceeds without a fence: the ledger has none, this node has no payment key to sign one,
-// or the token could submit nothing.
+// errNoFence means that a revocation proceeds without a fence: the ledger has none, or the member has no payment key.
 var errNoFence = errors.New("this node has signed no fence")
 
 var rootCredential = protocol.RootCredential.AppendTo(nil)
@@ -100,9 +100,9 @@ func (s *revocationService) buildFence(credential protocol.Credential, expiresAt
 }
 
 // fenceName returns nil once the final ledger rejects the operations of every token with name that any node has created before
-// the call. The token revocations with revocationIDs accompany the fence. It can return errNoFence.
+// the call. The token revocations with revocationIDs accompany the fence. It can return errNoFence or outbox.ErrNoPaymentKey.
 func (s *revocationService) fenceName(ctx context.Context, name string, revocationIDs []protocol.OperationID) error {
-	if !s.canMemberFence() || (s.isOnlyNode() && !s.Tokens.HasNameWithScope(name, client.ScopeSubmit)) {
+	if !s.canMemberFence() {
 		return errNoFence
 	}
 	if s.Node.GetStatus().State == client.NodeSyncing {
@@ -111,7 +111,11 @@ func (s *revocationService) fenceName(ctx context.Context, name string, revocati
 	if !s.Store.GetHead().Configuration.IsActive(s.Self) {
 		revocationIDs = nil
 	}
-	credential := s.Tokens.FindRevokedCredential(name)
+	credential, isOnlyNode := s.Tokens.FindRevokedCredential(name), s.isOnlyNode()
+	if isOnlyNode { // A restored tokens directory can lack a later token with name.
+		credential.LedgerSize = s.getTokenLedger().GetSize()
+		s.fenceBounds.Store(name, credential.LedgerSize)
+	}
 	for {
 		expiresAtMs := s.newRevocationExpiryMs()
 		operations := slices.Insert(s.buildRevocations(expiresAtMs, revocationIDs), 0, s.buildFence(credential, expiresAtMs))
@@ -119,10 +123,7 @@ func (s *revocationService) fenceName(ctx context.Context, name string, revocati
 			operations = append(operations, s.buildFence(protocol.UnattributedCredential, expiresAtMs))
 		}
 		results, err := s.finalizeRevocations(ctx, operations)
-		if errors.Is(err, outbox.ErrNoPaymentKey) {
-			return errNoFence
-		}
-		if err != nil || s.isOnlyNode() {
+		if err != nil || isOnlyNode {
 			return err
 		}
 		// The position of this request's fence exceeds the ledger size of every token that another node has created before.
@@ -168,22 +169,79 @@ func (s *revocationService) republishFences(ctx context.Context) error {
 	if !s.canMemberFence() {
 		return nil
 	}
-	credentials := s.Tokens.ListUnfencedCredentials(s.getTokenLedger())
-	var fences []protocol.Operation
-	for _, credential := range credentials[:min(len(credentials), maxRepublicationCount)] {
-		fences = append(fences, s.buildFence(credential, s.newRevocationExpiryMs()))
+	credentials := s.Tokens.ListUnfencedCredentials(s.getTokenLedger(), s.Tokens.ListTokens())
+	if s.Tokens.IsShared() {
+		names, err := s.Tokens.ListUnfencedNames(s.getTokenLedger())
+		if err != nil {
+			return err
+		}
+		credentials = append(names, credentials...)
 	}
-	if _, err := s.finalizeRevocations(ctx, fences); !errors.Is(err, outbox.ErrNoPaymentKey) {
+	if err := s.fenceCredentials(ctx, credentials[:min(len(credentials), maxRepublicationCount)]); !errors.Is(err, outbox.ErrNoPaymentKey) {
 		return err
 	}
 	return nil
 }
 
-// checkCredentialIsNew refuses a token with name if the ledger has had no entry since the creation of a revoked one. Both would
-// have the same credential, so the fence of the revoked token would end the new one.
+// fenceCredentials returns nil once the fence of each of credentials is final.
+func (s *revocationService) fenceCredentials(ctx context.Context, credentials []protocol.Credential) error {
+	for chunk := range slices.Chunk(credentials, maxRepublicationCount) {
+		var fences []protocol.Operation
+		for _, credential := range chunk {
+			fences = append(fences, s.buildFence(credential, s.newRevocationExpiryMs()))
+		}
+		if _, err := s.finalizeRevocations(ctx, fences); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUnfencedCredentials returns those of the known tokens that a revocation of name ends.
+func (s *revocationService) listUnfencedCredentials(name string) []protocol.Credential {
+	return s.Tokens.ListUnfencedCredentials(s.getTokenLedger(), s.Tokens.ListAffectedTokens(name))
+}
+
+// waitForFenceOfPeer is fenceName at a node without a payment key. Another node must write the fence, unless nothing
+// that was signed for the tokens with name can still be valid.
+func (s *revocationService) waitForFenceOfPeer(ctx context.Context, name string, revocationIDs []protocol.OperationID) error {
+	s.fenceBounds.Delete(name)
+	lifetime := time.Duration(s.Network.Timing.MaxLifetimeMs) * time.Millisecond
+	knowsAllTokens := s.Tokens.HasHeardEveryPeer(tokenLeaseDuration) && s.Node.HasCaughtUp()
+	// A suspension has ended the operations of every token.
+	if !s.Store.GetHead().Configuration.IsActive(s.Self) || (knowsAllTokens && !s.Tokens.MayHaveSignedFor(name, lifetime)) {
+		return errNoFence
+	}
+	position, err := s.revokeOnLedger(ctx, name, revocationIDs)
+	if err != nil {
+		return err
+	}
+	revocationTime, isFound, err := s.Tokens.FindRevocationTime(s.getTokenLedger(), name)
+	if err != nil {
+		return err
+	}
+	ledgerTime := s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)
+	if !isFound {
+		revocationTime = ledgerTime
+	}
+	lastExpiry := revocationTime.Add(lifetime + protocol.MaxFinalityLag)
+	isFenced := func() bool {
+		return s.getTokenLedger().IsFenced(protocol.NewCredential(name, position)) && len(s.listUnfencedCredentials(name)) == 0
+	}
+	if (knowsAllTokens && ledgerTime.After(lastExpiry)) || (s.Tokens.IsShared() && waitUntil(ctx, republicationInterval+revocationTimeout, isFenced)) {
+		return nil
+	}
+	return fmt.Errorf("this node has no payment key to sign a fence, and no other node has written one; start a node with that key, revoke the key, or wait until %s",
+		lastExpiry.UTC().Format(time.RFC3339))
+}
+
+// checkCredentialIsNew refuses a token with name if the ledger has had no entry since the creation or revocation of an earlier one.
+// The fence of the revoked token would end the new one.
 func (s *revocationService) checkCredentialIsNew(ctx context.Context, name string) error {
 	isUsed := func() bool {
-		return s.Tokens.HasRevokedCredential(protocol.NewCredential(name, s.getTokenLedger().GetSize()))
+		ledgerSize := s.getTokenLedger().GetSize()
+		bound, _ := s.fenceBounds.Load(name)
+		return bound == ledgerSize || s.Tokens.HasRevokedCredential(protocol.NewCredential(name, ledgerSize))
 	}
 	if !s.canMemberFence() || !isUsed() {
 		return nil

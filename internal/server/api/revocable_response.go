@@ -36,12 +36,12 @@ func (w *revocableWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-// serveRevocableRead ends a wait, a stream or a download when the request's token is revoked. A submission is not
+// serveRevocableRead ends a wait, a stream or a download when the request's token is revoked or its lease ends. A submission is not
 // served so, because an error would pass for its refusal.
 func (s *server) serveRevocableRead(writer http.ResponseWriter, request *http.Request, handle handlerFunc) error {
 	ctx, release := newRevocableContext(request)
 	defer release()
-	revocable := &revocableWriter{ResponseWriter: writer, check: func() error { return s.checkRevocation(getToken(request)) }}
+	revocable := &revocableWriter{ResponseWriter: writer, check: func() error { return s.recheckGrant(request) }}
 	err := handle(revocable, request.WithContext(ctx))
 	if err != nil && revocable.err == nil {
 		revocable.err = revocable.check() // A problem can disclose the ledger too.

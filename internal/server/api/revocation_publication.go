@@ -54,35 +54,54 @@ func (s *revocationService) finalizeRevocations(ctx context.Context, revocations
 	return results, nil
 }
 
-// revokeOnLedger returns nil once the final ledger has revoked the tokens with ids, and every token with name
-// that any node has created before the call.
-func (s *revocationService) revokeOnLedger(ctx context.Context, name string, ids []protocol.OperationID) error {
+// revokeOnLedger returns once the final ledger has revoked the tokens with ids, and every token with name
+// that any node has created before the call. position is that of the entry for name.
+func (s *revocationService) revokeOnLedger(ctx context.Context, name string, ids []protocol.OperationID) (position uint64, _ error) {
 	if s.Node.GetStatus().State == client.NodeSyncing {
-		return errors.New("this node is syncing")
+		return 0, errors.New("this node is syncing")
 	}
 	for {
 		version := s.Store.GetHead().Configuration.ProtocolVersion
 		nameID, err := tokenstore.FindNextNameRevocationID(s.getTokenLedger(), name)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		expiresAtMs := s.newRevocationExpiryMs()
 		results, err := s.submitRevocations(ctx, expiresAtMs, append([]protocol.OperationID{nameID}, ids...)...)
+		if err != nil {
+			return 0, err
+		}
 		// An earlier request's entry may precede the creation of a token. So may one in the form of a later protocol version, which takes precedence.
-		if err != nil || (results[0].Operation.ExpiresAtMs == expiresAtMs && version == s.Store.GetHead().Configuration.ProtocolVersion) {
-			return err
+		if results[0].Operation.ExpiresAtMs == expiresAtMs && version == s.Store.GetHead().Configuration.ProtocolVersion {
+			return results[0].Position, nil
 		}
 	}
 }
 
 // publishRevocation returns nil once no node of the member can accept a token with name, which this node has revoked.
-// Unless fenceName returns errNoFence, the token's pending operations and counter legs have then ended too.
+// From protocol version 4 on, the pending operations and counter legs of the token and its descendants have then ended too.
 func (s *revocationService) publishRevocation(ctx context.Context, name string) error {
+	mayPay := func() bool { return s.canMemberFence() && s.Store.GetHead().Configuration.IsActive(s.Self) }
+	couldPay := mayPay()
+	err := s.publishRevocationAtHead(ctx, name)
+	if err == nil && !couldPay && mayPay() { // The node was behind the registration of a key, a reinstatement or the activation.
+		return s.publishRevocationAtHead(ctx, name)
+	}
+	return err
+}
+
+// publishRevocationAtHead is publishRevocation for the member's authority at the node's last checkpoint.
+func (s *revocationService) publishRevocationAtHead(ctx context.Context, name string) error {
 	ids, err := s.Tokens.ListUnpublishedRevocationIDs(s.getTokenLedger(), name)
 	if err != nil {
 		return err
 	}
-	if err := s.fenceName(ctx, name, ids); err == nil {
+	if err = s.fenceName(ctx, name, ids); err == nil {
+		err = s.fenceCredentials(ctx, s.listUnfencedCredentials(name))
+	} else if errors.Is(err, outbox.ErrNoPaymentKey) {
+		err = s.waitForFenceOfPeer(ctx, name, ids)
+	}
+	if err == nil {
 		return nil
 	} else if !errors.Is(err, errNoFence) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
@@ -96,7 +115,7 @@ func (s *revocationService) publishRevocation(ctx context.Context, name string) 
 		}
 		return nil
 	}
-	if err := s.revokeOnLedger(ctx, name, ids); err != nil {
+	if _, err := s.revokeOnLedger(ctx, name, ids); err != nil {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 			"token %q is revoked at this node, but the member's other nodes may still accept it: %v; repeat the request, or send it to each of them", name, err)
 	}
@@ -147,7 +166,7 @@ func (s *revocationService) republishRevocations(ctx context.Context) {
 		if s.Tokens.CountTokens() == 0 || !s.canPublishRevocations() {
 			continue
 		}
-		fenceErr := s.republishFences(ctx)
+		fenceErr := errors.Join(s.applyLedgerRevocations(), s.republishFences(ctx))
 		ids, err := s.Tokens.ListUnpublishedRevocationIDs(s.getTokenLedger(), "")
 		if len(ids) > 0 {
 			_, err = s.submitRevocations(ctx, s.newRevocationExpiryMs(), ids[:min(len(ids), maxRepublicationCount)]...)

@@ -134,7 +134,7 @@ func TestRevocationInAHistoryGapIsNotTakenForAbsent(t *testing.T) {
 	assertCode(t, client.CodeUnavailable, getError(clerk.CreateToken(ctx, client.TokenRequest{Name: "successor", Scopes: clerkRequest.Scopes})))
 	assertCode(t, client.CodeUnavailable, getError(clerk.ReadLedger(ctx, client.LedgerQuery{})))
 	newcomer := connectWithToken(t, secondary, client.TokenRequest{Name: "newcomer", Scopes: clerkRequest.Scopes}).Client
-	require.NoError(t, getError(newcomer.CreateToken(ctx, client.TokenRequest{Name: "reader", Scopes: clerkRequest.Scopes})), "the gap precedes this token")
+	require.NoError(t, getError(newcomer.CreateToken(ctx, client.TokenRequest{Name: "reader", Scopes: []client.Scope{client.ScopeRead}})), "the gap precedes this token")
 	ledger.FillGaps(secondary)
 	assertCode(t, client.CodeUnauthenticated, sendPayment(t, clerk))
 }
@@ -145,7 +145,7 @@ func TestNodeThatCouldMissARevocationServesNoMemoToANamedToken(t *testing.T) {
 	clerk := connectWithToken(t, secondary, clerkRequest)
 	for _, path := range []string{"/v1/ledger", "/v1/accounts/member-000/usd/statement", "/v1/transfers", "/v1/approvals", "/v1/reservations"} {
 		require.Equal(t, http.StatusServiceUnavailable, sendRequest(clerk, http.MethodGet, path, "").status, path)
-		require.Equal(t, http.StatusOK, sendRequest(clerk, http.MethodGet, path+"?omit_memos=true", "").status, path)
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(clerk, http.MethodGet, path+"?omit_memos=true", "").status, path)
 		require.Equal(t, http.StatusOK, sendRequest(secondary, http.MethodGet, path, "").status, path)
 	}
 	require.Equal(t, http.StatusServiceUnavailable, sendRequest(clerk, http.MethodGet, "/v1/transfers/search?reference=E2E&omit_memos=true", "").status)

@@ -28,7 +28,11 @@ type governanceService struct {
 }
 
 // revocationService publishes the revocations of tokens on the ledger.
-type revocationService struct{ governanceService }
+type revocationService struct {
+	governanceService
+	// fenceBounds maps the name of a revoked token to the ledger size at its last revocation here, which its fence states.
+	fenceBounds sync.Map
+}
 
 // submissionService builds operations, applies the limits of tokens to them, and passes them to the outbox.
 type submissionService struct {

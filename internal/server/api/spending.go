@@ -64,7 +64,21 @@ func (s *submissionService) beginSpending(request *http.Request, payments []toke
 	if err := s.charges.countCharges(request.Context()); err != nil {
 		return nil, err
 	}
-	return s.Tokens.BeginSpending(getToken(request), payments)
+	return s.beginApprovedSpending(getToken(request), payments)
+}
+
+// beginApprovedSpending is tokenstore.Store.BeginSpending with the ledger's revocations of the approvers.
+func (s *submissionService) beginApprovedSpending(token *tokenstore.Token, payments []tokenstore.Payment) (*tokenstore.Spending, error) {
+	spending, err := s.Tokens.BeginSpending(token, payments)
+	if err != nil {
+		return nil, err
+	}
+	for _, approver := range spending.ListApprovers() {
+		if err := s.searchRevocation(approver); err != nil {
+			return nil, errors.Join(err, spending.ReleaseHolds())
+		}
+	}
+	return spending, nil
 }
 
 func authorizeAttempts(spending *tokenstore.Spending, indexes []int) error {
@@ -137,7 +151,7 @@ func (s *submissionService) signLimitedCounterLeg(request *http.Request, exchang
 		if err != nil || !token.HasLimits() {
 			return err
 		}
-		spending, err := s.Tokens.BeginSpending(token, []tokenstore.Payment{payment})
+		spending, err := s.beginApprovedSpending(token, []tokenstore.Payment{payment})
 		if err != nil {
 			return err
 		}

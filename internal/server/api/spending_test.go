@@ -21,6 +21,8 @@ type readyNode struct{ NodeView }
 
 func (readyNode) GetStatus() NodeStatus { return NodeStatus{State: client.NodeReady} }
 
+func (readyNode) HasCaughtUp() bool { return true }
+
 func TestUnwritableUsageRefusesTheSubmission(t *testing.T) {
 	failure := &errorfs.Toggle{Injector: errorfs.ErrInjected}
 	store, err := tokenstore.Open(tokenstore.Config{

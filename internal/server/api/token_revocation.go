@@ -4,18 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
-	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// memoLeaseDuration is how long a node that could miss a revocation keeps serving memos to named tokens.
-const memoLeaseDuration = 30 * time.Second
-
-// isOnlyNode reports whether the member has no other node. A syncing node cannot know that.
+// isOnlyNode reports whether the member has no other node. A node that is syncing or has not caught up cannot know that.
 func (s *revocationService) isOnlyNode() bool {
-	return !s.Tokens.IsShared() && s.Node.GetStatus().State != client.NodeSyncing
+	return !s.Tokens.IsShared() && s.Node.HasCaughtUp() && s.Node.GetStatus().State != client.NodeSyncing
 }
 
 // searchRevocation revokes token, which may be nil, if the final ledger has its revocation. It can return
@@ -58,17 +54,18 @@ func (s *revocationService) confirmToken(request *http.Request) error {
 	err := s.searchRevocation(token)
 	if !token.IsValid() {
 		return describeInvalidToken(token)
+	} else if token.IsSuspended() {
+		return describeSuspendedToken(token)
 	}
 	return cmp.Or(err, unreadiness)
 }
 
-// checkMemoLease refuses token if a revocation that is older than memoLeaseDuration may not have reached this node.
-func (s *revocationService) checkMemoLease(token *tokenstore.Token) error {
-	isLedgerRecent := s.GetTime().Sub(s.Network.GetSlotTime(s.Store.GetHead().Checkpoint.Slot)) <= memoLeaseDuration
-	if (isLedgerRecent && s.searchRevocation(token) == nil) || s.Tokens.HasHeardEveryPeer(memoLeaseDuration) {
-		return nil
+// applyLedgerRevocations is applyLedgerRevocation for every token.
+func (s *queryService) applyLedgerRevocations() error {
+	for _, token := range s.Tokens.ListTokens() {
+		if err := s.applyLedgerRevocation(token); err != nil {
+			return err
+		}
 	}
-	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
-		"for %s, neither the ledger nor the member's other nodes have confirmed that token %q is still valid; pass omit_memos=true, or use another node or the root token",
-		memoLeaseDuration, token.GetName())
+	return nil
 }

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -89,41 +91,80 @@ func (s *server) createToken(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
+	if err := s.confirmCreation(request, s.Tokens.FindToken(token.Secret)); err != nil {
+		return err
+	}
 	s.Logger.Info("token created", "token", token.CreatedBy, "name", token.Name, "scopes", token.Scopes, "limits", token.Limits, "expires_at", token.ExpiresAt)
 	s.submissionLog.syncRecords()
 	writer.Header().Set("Cache-Control", "no-store")
 	return writeJSON(writer, http.StatusOK, &token)
 }
 
+// confirmCreation discards created, unless a revocation of its creator at any node would end what it can pay or approve.
+func (s *server) confirmCreation(request *http.Request, created *tokenstore.Token) error {
+	needsPeers := !getToken(request).IsRoot() && (created.HasScope(client.ScopeSubmit) || created.HasScope(client.ScopeApprove))
+	isConfirmed := !needsPeers || waitUntil(request.Context(), revocationTimeout, func() bool { return created.IsRevoked() || s.Tokens.IsKnownToEveryPeer(created) })
+	if isConfirmed && !created.IsRevoked() {
+		return nil
+	}
+	return cmp.Or(s.Tokens.DiscardToken(created), s.checkRevocation(getToken(request)), error(newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+		"token %q was discarded, because the member's other nodes have not confirmed it; repeat the request, or use the root token", created.GetName())))
+}
+
 func (s *server) listTokens(writer http.ResponseWriter, request *http.Request) error {
 	if err := s.charges.countCharges(request.Context()); err != nil {
 		return err
 	}
-	for _, token := range s.Tokens.ListTokens() {
-		if err := s.applyLedgerRevocation(token); err != nil {
-			return err
-		}
+	if err := s.applyLedgerRevocations(); err != nil {
+		return err
 	}
 	return writeJSON(writer, http.StatusOK, &client.TokenList{Tokens: s.Tokens.DescribeTokens()})
 }
 
 func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) error {
-	token, err := s.Tokens.RevokeToken(request.PathValue("name"))
-	if err != nil {
+	name := request.PathValue("name")
+	token, err := s.Tokens.RevokeToken(name)
+	if errors.Is(err, tokenstore.ErrNotFound) && protocol.ValidateName(name) == nil {
+		return s.revokeUnknownName(request, name, err)
+	} else if err != nil {
 		return err
 	}
-	s.Logger.Info("token revoked", "token", getToken(request).GetName(), "name", token.Name)
+	s.Logger.Info("token revoked", "token", getToken(request).GetName(), "name", name)
 	s.submissionLog.syncRecords()
-	if err := s.publishRevocation(request.Context(), token.Name); err != nil {
-		return err
-	}
-	if err := s.checkFencesAreActive(token.Name); err != nil {
-		return err
-	}
-	if err := s.checkVersion3OperationsEnded(token.Name); err != nil {
+	if err := s.completeRevocation(request.Context(), name); err != nil {
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, &token)
+}
+
+// completeRevocation returns nil once nothing can pay that the tokens of a revocation of name have requested, approved or created.
+func (s *server) completeRevocation(ctx context.Context, name string) error {
+	if err := s.publishRevocation(ctx, name); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.checkFencesAreActive(name), s.checkVersion3OperationsEnded(name)); err != nil {
+		return err
+	}
+	return s.endRemainders(ctx, name)
+}
+
+// revokeUnknownName revokes name on the ledger, because another node or a lost tokens directory can have had its token.
+// Only the root token may do that, since each further name can evict a fence.
+func (s *server) revokeUnknownName(request *http.Request, name string, notFound error) error {
+	err := errors.New("only the root token can revoke a name that the node does not know")
+	if getToken(request).IsRoot() {
+		s.Logger.Info("token revoked", "token", tokenstore.RootName, "name", name)
+		err = s.completeRevocation(request.Context(), name)
+	}
+	switch {
+	case err == nil && !s.Store.GetHead().Configuration.IsVersion4():
+		return notFound
+	case err == nil:
+		return fmt.Errorf("%w at this node; if it existed, it has now ended with its pending payments", notFound)
+	case s.Tokens.MayLackPeerState() || !s.Tokens.HasHeardEveryPeer(tokenLeaseDuration):
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v at this node, but another node of the member may have it: %v", notFound, err)
+	}
+	return fmt.Errorf("%w at this node; if it existed: %s", notFound, err.Error())
 }
 
 // checkFencesAreActive fails in protocol version 3 if a token with name can have requested a payment. No entry of that version

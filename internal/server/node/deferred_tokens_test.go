@@ -55,7 +55,8 @@ func TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts(t *te
 		sendState()
 		require.Nil(t, n.tokens.FindToken(newSecret), name)
 		require.Nil(t, n.tokens.FindToken(unknownSecret), name)
-		require.True(t, n.tokens.FindToken(revokedSecret).IsRevoked(), name)
+		revoked := n.tokens.FindToken(revokedSecret)
+		require.Equal(t, []bool{true, false}, []bool{revoked.IsSuspended(), revoked.IsRevoked()}, name)
 		require.Equal(t, []bool{true, false}, []bool{n.tokens.IsTokenDeferred(newSecret), n.tokens.IsTokenDeferred("unknown")}, name)
 		_, err = n.tokens.RevokeToken("stolen")
 		require.NoError(t, err, name)
@@ -67,6 +68,7 @@ func TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts(t *te
 		isCurrent = true
 		n.importDeferredTokens()
 		require.Equal(t, name == "unchanged", n.tokens.FindToken(newSecret) != nil, name)
+		require.Equal(t, []bool{false, name == "unchanged"}, []bool{revoked.IsSuspended(), revoked.IsRevoked()}, name)
 		require.Equal(t, []bool{true, false}, []bool{n.tokens.FindToken(stolenSecret).IsRevoked(), n.tokens.IsTokenDeferred(newSecret)}, name)
 	}
 }

@@ -223,8 +223,10 @@ func (n *node) handleTokenFrame(from protocol.MemberIndex, messageType protocol.
 		return n.tokens.ImportState(n.getIdentityKey(from), payload)
 	case isPeer && n.isTrustedTokenPeer(from):
 		return n.tokens.ImportStateWhileBehind(n.getIdentityKey(from), payload)
-	case isPeer:
+	case isPeer && isCurrent:
 		return n.tokens.ImportRestrictions(payload)
+	case isPeer:
+		return nil // It may have been removed, and sends everything again within tokenResendInterval.
 	}
 	n.countDrop("foreign_tokens")
 	return nil

@@ -44,6 +44,8 @@ type Approval struct {
 	EncodedOperation       []byte
 	// TokenHash is that of the requesting token. It is zero for an approval of release 0.2.0.
 	TokenHash protocol.Hash `json:",omitzero"`
+	// ApproverHash is that of the last named token that approved.
+	ApproverHash protocol.Hash `json:",omitzero"`
 	// IsUsed is set once a node has admitted an attempt or signed a counter leg under the approval.
 	IsUsed bool `json:",omitzero"`
 	// IsUntracked is set if IsUsed may miss a use: release 0.2.0, which records none, has held the approval, or the
@@ -85,7 +87,7 @@ func (s *Store) requestApprovalLocked(token *Token, id protocol.Hash, payment Pa
 	approval, isKnown := s.approvals[id]
 	name, bounds := token.GetName(), token.findLimit(payment.Currency)
 	switch {
-	case approval.Decision == Approved:
+	case s.isInForce(approval):
 		return nil
 	case approval.Decision == Declined:
 		return newDeclinedError(approval)
@@ -111,10 +113,12 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 	if s.isObsolete(approval) {
 		return
 	}
+	s.identifyApprover(&approval)
 	merged := approval
 	if isKnown {
 		s.deleteApprovalLocked(known)
-		if known.Decision >= approval.Decision {
+		isRenewal := known.Decision == Approved && !s.isInForce(known) && s.isInForce(approval)
+		if known.Decision >= approval.Decision && !isRenewal {
 			merged = known
 		}
 	}
@@ -129,7 +133,7 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 		s.waitingCounts[merged.TokenHash]++
 	}
 	s.approvals[merged.ID] = merged
-	if !isKnown || merged.Decision != known.Decision || merged.IsUsed != known.IsUsed || merged.IsUntracked != known.IsUntracked {
+	if !isKnown || merged.Decision != known.Decision || merged.ApproverHash != known.ApproverHash || merged.IsUsed != known.IsUsed || merged.IsUntracked != known.IsUntracked {
 		s.stateFile.version.Add(1)
 	}
 }
@@ -168,7 +172,7 @@ func (s *Store) isObsolete(approval Approval) bool {
 }
 
 func (s *Store) deleteApprovalLocked(approval Approval) {
-	if approval.Decision == Waiting {
+	if s.approvals[approval.ID].Decision == Waiting {
 		s.waitingCounts[approval.TokenHash]--
 	}
 	delete(s.approvals, approval.ID)
@@ -194,7 +198,7 @@ func (s *Store) findApprovalLocked(id protocol.Hash) (Approval, error) {
 	if !isKnown || s.isObsolete(approval) {
 		return Approval{}, fmt.Errorf("approval %s: %w", id, ErrNotFound)
 	}
-	return approval, nil
+	return s.withdrawRevokedDecision(approval), nil
 }
 
 // ListApprovals returns the approvals that have not expired, oldest first.
@@ -202,9 +206,13 @@ func (s *Store) ListApprovals() []Approval {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.deleteExpiredApprovalsLocked()
-	return slices.SortedFunc(maps.Values(s.approvals), func(left, right Approval) int {
+	approvals := slices.SortedFunc(maps.Values(s.approvals), func(left, right Approval) int {
 		return cmp.Or(left.ExpiresAt.Compare(right.ExpiresAt), slices.Compare(left.ID[:], right.ID[:]))
 	})
+	for index, approval := range approvals {
+		approvals[index] = s.withdrawRevokedDecision(approval)
+	}
+	return approvals
 }
 
 // CountWaitingApprovals returns the number of approvals without a decision.
@@ -237,7 +245,10 @@ func (s *Store) setDecision(approver *Token, id protocol.Hash, decision Decision
 	case decision < approval.Decision:
 		return approval, newDeclinedError(approval)
 	}
-	approval.Decision, approval.DecidedBy = decision, approver.GetName()
+	approval.Decision, approval.DecidedBy, approval.ApproverHash = decision, approver.GetName(), protocol.Hash{}
+	if decision == Approved && !approver.isRoot {
+		approval.ApproverHash = approver.Hash
+	}
 	s.mergeApprovalLocked(approval)
 	return s.approvals[id], nil
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// A node that is behind takes no new token or approval, because their sender may have been removed as compromised. It
+// A node that is behind takes no new token, revocation or approval, because their sender may have been removed as compromised. It
 // keeps them in memory until its ledger is current. See journal/bugs/catch-up-trusts-removed-secondary.md.
 
 // ErrDeferred means that another node of the member may hold a token or an approval that this one has not taken yet.
@@ -20,8 +20,8 @@ type deferredState struct {
 	approvals map[protocol.Hash]Approval
 }
 
-// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only the revocations and declines
-// of known tokens and approvals, and keeps the rest for ImportDeferred.
+// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only the declines of known
+// approvals, and keeps the rest for ImportDeferred. Until then, a revocation suspends its token.
 func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []byte) error {
 	part, err := decodePart(encodedPart)
 	if err != nil {
@@ -39,8 +39,8 @@ func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []
 	for _, approval := range part.Approvals {
 		deferred.approvals[approval.ID] = approval
 	}
-	tokens := *s.tokensByHash.Load()
-	part.Tokens = slices.DeleteFunc(part.Tokens, func(record tokenRecord) bool { return !record.IsRevoked || tokens[record.Definition.Hash] == nil })
+	s.suspendTokensLocked(part.Tokens)
+	part.Tokens = nil
 	part.Approvals = slices.DeleteFunc(selectDeclines(part.Approvals), func(approval Approval) bool { return s.approvals[approval.ID].ID != approval.ID })
 	s.mutex.Unlock()
 	return s.importPart(sender, part)
@@ -59,7 +59,22 @@ func (s *Store) ImportDeferred(trustedSenders []protocol.PublicKey) {
 		}
 	}
 	clear(s.deferred)
+	for _, token := range *s.tokensByHash.Load() {
+		token.isSuspended.Store(false)
+	}
 }
+
+// suspendTokensLocked suspends the known tokens that records revoke. Their sender revokes the descendants that it knows.
+func (s *Store) suspendTokensLocked(records []tokenRecord) {
+	for _, record := range records {
+		if token := (*s.tokensByHash.Load())[record.Definition.Hash]; token != nil && record.IsRevoked {
+			token.isSuspended.Store(true)
+		}
+	}
+}
+
+// IsSuspended reports whether another node has revoked t, and this one does not know yet whether that node is still the member's.
+func (t *Token) IsSuspended() bool { return t.isSuspended.Load() }
 
 // HasDeferredState reports whether ImportDeferred has anything to do.
 func (s *Store) HasDeferredState() bool {

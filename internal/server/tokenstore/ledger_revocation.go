@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -77,6 +78,31 @@ func FindNextNameRevocationID(ledger Ledger, name string) (protocol.OperationID,
 	}
 }
 
+// ListNameRevocations returns the entries that revoke name and that the node holds, by index.
+func ListNameRevocations(ledger Ledger, name string) (entries []*LedgerEntry, _ error) {
+	hasGap := ledger.FindGapEnd() != nil
+	for index := uint64(0); ; index++ {
+		entry, err := ledger.FindEntry(ComputeNameRevocationID(name, index))
+		if err != nil || (entry == nil && (!hasGap || index >= reusableIndexCount)) {
+			return entries, err
+		} else if entry != nil && entry.IsRevocation {
+			entries = append(entries, entry)
+		}
+	}
+}
+
+// FindRevocationTime returns the time of the first entry that revokes name and follows the creation of every known token with it.
+func (s *Store) FindRevocationTime(ledger Ledger, name string) (_ time.Time, isFound bool, _ error) {
+	entries, err := ListNameRevocations(ledger, name)
+	tokens := s.ListAffectedTokens(name)
+	for _, entry := range entries {
+		if !slices.ContainsFunc(tokens, func(token *Token) bool { return !token.wasCreatedBefore(entry) }) {
+			return entry.Time, true, nil
+		}
+	}
+	return time.Time{}, false, err
+}
+
 // ListUnpublishedRevocationIDs returns the ID of each revoked token's entry that ledger lacks. An empty name selects all.
 func (s *Store) ListUnpublishedRevocationIDs(ledger Ledger, name string) (ids []protocol.OperationID, _ error) {
 	for _, token := range *s.tokensByHash.Load() {
@@ -117,9 +143,19 @@ func (t *Token) findRevocation(ledger Ledger, hasGap bool) (isRevoked bool, next
 	}
 }
 
-// ApplyLedgerRevocation durably revokes token if ledger has its revocation. It can return ErrRevocationUnknown.
+// ApplyLedgerRevocation durably revokes token if ledger has its revocation or that of an ancestor. It can return ErrRevocationUnknown.
 func (s *Store) ApplyLedgerRevocation(token *Token, ledger Ledger) error {
 	ledgerSize := ledger.GetSize()
+	// A revocation that matters follows the creation of token, so only its own search reports a gap. A forged record can form a cycle.
+	for ancestor, depth := s.findCreator(token), 0; ancestor != nil && depth < s.CountTokens(); ancestor, depth = s.findCreator(ancestor), depth+1 {
+		if err := s.applyOwnRevocation(ancestor, ledger, ledgerSize); err != nil && !errors.Is(err, ErrRevocationUnknown) {
+			return err
+		}
+	}
+	return s.applyOwnRevocation(token, ledger, ledgerSize)
+}
+
+func (s *Store) applyOwnRevocation(token *Token, ledger Ledger, ledgerSize uint64) error {
 	if token.IsRevoked() || ledgerSize <= token.checkedLedgerSize.Load() {
 		return nil
 	}

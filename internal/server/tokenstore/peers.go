@@ -35,6 +35,16 @@ func (s *Store) HasHeardEveryPeer(maxAge time.Duration) bool {
 	return s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return now.Sub(s.importTimes[peer]) <= maxAge })
 }
 
+// HasHeardEveryPeerSince reports whether each of the member's other nodes has sent tokens after instant, a result of Config.GetTime.
+func (s *Store) HasHeardEveryPeerSince(instant time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return s.importTimes[peer].After(instant) })
+}
+
+// GetTime returns the node's time.
+func (s *Store) GetTime() time.Time { return s.config.GetTime() }
+
 // FindConfirmedDecline returns the approval with id, and whether each of the member's other nodes has stored its
 // decline. No node can use it from then on, so its IsUsed no longer changes. The result has IsUntracked if a node
 // that may have held it was removed or replaced without that confirmation.

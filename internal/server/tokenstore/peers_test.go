@@ -151,7 +151,7 @@ func TestDecisionOfTheLastReleaseCoversItsLabel(t *testing.T) {
 		return Payment{Amount: 6, Currency: currencies[0].Code, Operation: &operation, EncodeContent: func(operation *protocol.Operation) []byte { return operation.AppendTo(nil) }}
 	}
 	store.mergeState(sharedState{Approvals: []Approval{{
-		ID: token.ComputePaymentID(newPayment("")), Decision: Approved, ExpiresAt: m.now.Add(time.Hour), EncodedOperation: newPayment("invoice 17").Operation.AppendTo(nil),
+		ID: token.ComputePaymentID(newPayment("")), Decision: Approved, DecidedBy: RootName, ExpiresAt: m.now.Add(time.Hour), EncodedOperation: newPayment("invoice 17").Operation.AppendTo(nil),
 	}}})
 	for label, expected := range map[string]error{"invoice 17": nil, "invoice 18": ErrApprovalRequired} {
 		spending, err := store.BeginSpending(token, []Payment{newPayment(label)})

@@ -139,6 +139,7 @@ func (s *Store) importPart(sender protocol.PublicKey, part sharedState) error {
 	s.mergeState(part)
 	s.mutex.Lock()
 	s.importTimes[sender] = s.config.GetTime()
+	s.recordHolderLocked(sender, part.Tokens)
 	s.mutex.Unlock()
 	if len(part.Tokens) == 0 {
 		return nil
@@ -183,6 +184,7 @@ func (s *Store) mergeTokensLocked(records []tokenRecord) {
 		}
 	}
 	if isChanged {
+		revokeDescendants(slices.Collect(maps.Values(tokens)))
 		s.tokensByHash.Store(&tokens)
 		s.stateFile.version.Add(1)
 	}

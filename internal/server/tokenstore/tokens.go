@@ -42,6 +42,8 @@ type definition struct {
 	Limits    []limit
 	CreatedAt time.Time
 	CreatedBy string
+	// CreatorHash is zero if the root token, or release 0.4.0 or earlier, has created the token.
+	CreatorHash protocol.Hash `json:",omitzero"`
 	// LedgerSize is that of the creating node. It is nil for a token of release 0.2.0.
 	LedgerSize *uint64 `json:",omitzero"`
 }
@@ -59,6 +61,12 @@ type Token struct {
 	checkedLedgerSize, nextNameIndex atomic.Uint64
 	// isRevocationFinal is set once the ledger is known to have the entry that names the token.
 	isRevocationFinal atomic.Bool
+	// isSuspended is set while the token's revocation by another node awaits ImportDeferred.
+	isSuspended atomic.Bool
+	// isFromThisRun is set if this process has created the token.
+	isFromThisRun atomic.Bool
+	// holdingPeers are the other nodes that have sent the token as valid since this node started. Store.mutex guards it.
+	holdingPeers []protocol.PublicKey
 }
 
 func (s *Store) newToken(defined definition) *Token {
@@ -146,6 +154,9 @@ func parseLimit(field string, requested client.TokenLimit, currencies []protocol
 func parseDefinition(creator *Token, request client.TokenRequest, currencies []protocol.Currency) (definition, error) {
 	request.Scopes = slices.Compact(slices.Sorted(slices.Values(request.Scopes)))
 	defined := definition{Request: request, CreatedBy: creator.GetName()}
+	if !creator.isRoot {
+		defined.CreatorHash = creator.Hash
+	}
 	if err := protocol.ValidateName(request.Name); err != nil {
 		return defined, newFieldError("name", "%v", err)
 	}
@@ -182,8 +193,10 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 		return client.Token{}, err
 	}
 	token := s.FindToken(secret)
+	token.isFromThisRun.Store(true)
 	if err := s.syncFiles(); err != nil {
 		token.endValidity() // Nobody has its secret, and a repeat needs its name.
+		s.stateFile.version.Add(1)
 		return client.Token{}, err
 	}
 	description := s.describeToken(token)
@@ -209,24 +222,26 @@ func (s *Store) addToken(defined definition) error {
 	return nil
 }
 
-// RevokeToken durably revokes every token with name, since two nodes can each have created one. It returns the latest.
+// RevokeToken durably revokes every token with name, since two nodes can each have created one, and their descendants.
+// It returns the latest with name, or ErrNotFound.
 func (s *Store) RevokeToken(name string) (client.Token, error) {
 	if name == RootName {
 		return client.Token{}, newFieldError("name", "%q is the token in api.token_file; replace that file and restart the node", name)
 	}
 	s.revokeDeferredTokens(name)
 	var latest *Token
-	for _, token := range s.ListTokens() {
-		if token.GetName() == name {
-			token.endValidity()
+	var revocations []tokenRecord
+	for _, token := range s.ListAffectedTokens(name) {
+		if revocations = append(revocations, tokenRecord{token.definition, true}); token.GetName() == name {
 			latest = token
 		}
 	}
+	s.mergeState(sharedState{Tokens: revocations})
+	err := s.syncFiles()
 	if latest == nil {
-		return client.Token{}, fmt.Errorf("token %.70q: %w", name, ErrNotFound)
+		return client.Token{}, cmp.Or(err, fmt.Errorf("token %.70q: %w", name, ErrNotFound))
 	}
-	s.stateFile.version.Add(1)
-	return s.describeToken(latest), s.syncFiles()
+	return s.describeToken(latest), err
 }
 
 // DescribeTokens returns the named tokens, oldest first.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -57,8 +58,11 @@ func (d *Devnet) createConsoleLink(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	_, err = apiClient.RevokeToken(ctx, tokenName)
-	if err != nil && !client.HasCode(err, client.CodeNotFound) {
+	tokens, err := apiClient.ListTokens(ctx)
+	if slices.ContainsFunc(tokens, func(token client.Token) bool { return token.Name == tokenName }) { // Any revocation writes ledger entries.
+		_, err = apiClient.RevokeToken(ctx, tokenName)
+	}
+	if err != nil {
 		return "", err
 	}
 	token, err := apiClient.CreateToken(ctx, client.TokenRequest{Name: tokenName, Scopes: []client.Scope{client.ScopeRead, client.ScopeReadMemos}})

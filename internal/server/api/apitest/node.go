@@ -41,6 +41,8 @@ const outboxDirectory = "outbox"
 type Node struct {
 	// TrustsDatedIDs is that of outbox.Settings, from the next start on.
 	TrustsDatedIDs bool
+	// LacksPaymentKey applies from the next start on.
+	LacksPaymentKey bool
 
 	client.Endpoint
 	Member  string
@@ -96,6 +98,10 @@ func (l *Ledger) runNode(node *Node) {
 	node.chain.Store(new([]*ledger.Diff))
 	registry, logger := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(l.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	var paymentSigner protocol.Signer = protocol.NewKeySet(protocoltest.GetSeed(member, "payment"), protocoltest.GetSeed(member, NextPaymentKeyPurpose))
+	var identitySigner protocol.Signer
+	if node.LacksPaymentKey {
+		paymentSigner, identitySigner = nil, protocoltest.GetSigner(member, "identity")
+	}
 	keyring, err := memo.NewKeyring(l.network, member, [][32]byte{protocoltest.GetSeed(member, "memo")})
 	l.checkError(err)
 	storeConfig := l.getStoreConfig(member, node.storeFS)
@@ -113,7 +119,7 @@ func (l *Ledger) runNode(node *Node) {
 	l.t.Cleanup(node.stop)
 	node.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
-			Network: l.network, Self: member, PaymentSigner: paymentSigner, Keyring: keyring, Peers: l, Registerer: registry,
+			Network: l.network, Self: member, PaymentSigner: paymentSigner, IdentitySigner: identitySigner, Keyring: keyring, Peers: l, Registerer: registry,
 			GetTime: time.Now, IsReady: func() bool { return node.status.Load().State == client.NodeReady }, TrustsDatedIDs: node.TrustsDatedIDs,
 		},
 		Directory: outboxDirectory, FS: node.outboxFS, IsInitialized: true, Store: node.store, Send: l.receiveBatches, Logger: logger,

@@ -1,0 +1,248 @@
+package api_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+var (
+	approverRequest = client.TokenRequest{Name: "treasurer", Scopes: []client.Scope{client.ScopeApprove}}
+	payerRequest    = client.TokenRequest{Name: "payer", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", ApprovalThreshold: "1"}}}
+)
+
+// signOffer returns a function that submits, at the debtor's node, an exchange whose counter leg creditor has signed.
+func signOffer(t *testing.T, creditor *client.Client) (submitExchange func(debtor *apitest.Node) client.Status) {
+	offer := newOffer("")
+	offer.CounterLeg = must(creditor.SignCounterLeg(t.Context(), offer))
+	return func(debtor *apitest.Node) client.Status {
+		return must(debtor.Client.SubmitExchange(t.Context(), offer.ExchangeRequest, untilTerminal)).Status
+	}
+}
+
+func restartNode(ledger *apitest.Ledger, node *apitest.Node, change func()) {
+	ledger.StopNode(node)
+	change()
+	ledger.ResumeNode(node)
+}
+
+// runInBackground returns the result of call, which runs while step is repeated.
+func runInBackground(call func() error, step func()) error {
+	result := make(chan error, 1)
+	go func() { result <- call() }()
+	for ; len(result) == 0; time.Sleep(time.Millisecond) {
+		step()
+	}
+	return <-result
+}
+
+func TestRevocationAfterARestoredTokensDirectoryEndsTheForgottenToken(t *testing.T) {
+	t.Parallel()
+	for name, olderScopes := range map[string][]client.Scope{"an older token": clerkRequest.Scopes, "an older reader": {client.ScopeRead}, "no older token": nil} {
+		t.Run(name, func(t *testing.T) {
+			ledger, ctx, copyDirectory := apitest.NewLedger(t, 2), t.Context(), t.TempDir()
+			node := ledger.AddRestartableNode()
+			ledger.StartFinalizing()
+			if olderScopes != nil {
+				connectWithToken(t, node, client.TokenRequest{Name: "clerk", Scopes: olderScopes})
+				require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(node.GetTokensDirectory())))
+				must(node.Client.RevokeToken(ctx, "clerk"))
+			}
+			submitExchange := signOffer(t, connectWithToken(t, node, clerkRequest).Client)
+			restartNode(ledger, node, func() {
+				require.NoError(t, os.RemoveAll(node.GetTokensDirectory()))
+				require.NoError(t, os.CopyFS(node.GetTokensDirectory(), os.DirFS(copyDirectory)))
+			})
+			err := getError(node.Client.RevokeToken(ctx, "clerk"))
+			require.True(t, err == nil || (olderScopes == nil && client.HasCode(err, client.CodeNotFound)), "error %v", err)
+			require.Equal(t, client.StatusRejected, submitExchange(ledger.Nodes[1]))
+		})
+	}
+}
+
+func TestRevocationEndsTheTokensThatTheTokenCreated(t *testing.T) {
+	t.Parallel()
+	ledger, ctx := apitest.NewLedger(t, 2), t.Context()
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0]
+	descendant := connectWithToken(t, node, clerkRequest)
+	for _, name := range []string{"child", "grandchild"} {
+		descendant = connectWithToken(t, descendant, client.TokenRequest{Name: name, Scopes: clerkRequest.Scopes})
+	}
+	unrelated, submitExchange := connectWithToken(t, node, client.TokenRequest{Name: "unrelated", Scopes: clerkRequest.Scopes}), signOffer(t, descendant.Client)
+	must(node.Client.RevokeToken(ctx, "clerk"))
+	require.Equal(t, client.StatusRejected, submitExchange(ledger.Nodes[1]))
+	assertCode(t, client.CodeUnauthenticated, sendPayment(t, descendant.Client))
+	require.NoError(t, sendPayment(t, unrelated.Client))
+}
+
+func TestNamedTokenCreatesAPayingTokenOnlyWithTheOtherNodes(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	ledger, clerk := newPartitionedMember(t)
+	ledger.StartFinalizingWithHeartbeat()
+	primary, secondary, ctx := ledger.Nodes[0], ledger.Nodes[1], t.Context()
+	request := client.TokenRequest{Name: "child", Scopes: []client.Scope{client.ScopeSubmit}}
+	require.ErrorContains(t, getError(clerk.CreateToken(ctx, request)), "was discarded")
+	request.Name = "replicated"
+	require.NoError(t, runInBackground(func() error { return getError(clerk.CreateToken(ctx, request)) }, func() {
+		ledger.SendTokens(secondary, primary)
+		ledger.SendTokens(primary, secondary)
+	}))
+}
+
+func TestLedgerRevocationOfItsCreatorEndsATokenThatOnlyAnotherNodeKnows(t *testing.T) {
+	t.Parallel()
+	ledger, clerk := newPartitionedMember(t)
+	ledger.StartFinalizing()
+	child := connectWithSecret(ledger.Nodes[1], must(clerk.CreateToken(t.Context(), client.TokenRequest{Name: "child", Scopes: []client.Scope{client.ScopeRead}})).Secret)
+	must(ledger.Nodes[0].Client.RevokeToken(t.Context(), "clerk"))
+	assertCode(t, client.CodeUnauthenticated, getError(child.GetStatus(t.Context())))
+}
+
+// approveWithToken lets approver approve what pay requests, and returns the approval's ID.
+func approveWithToken(t *testing.T, node *apitest.Node, approver *client.Client, pay func() error) string {
+	assertCode(t, client.CodeApprovalRequired, pay())
+	approval := must(node.Client.ListApprovals(t.Context()))[0]
+	require.Equal(t, client.ApprovalWaiting, approval.Status)
+	return must(approver.DecideApproval(t.Context(), approval.ID, client.ApprovalApproved)).ID
+}
+
+func TestApprovalOfARevokedTokenWaitsAgain(t *testing.T) {
+	t.Parallel()
+	ledger, ctx, transfer := apitest.NewLedger(t, 1), t.Context(), newTransfer("2")
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0]
+	payer := connectWithToken(t, node, payerRequest).Client
+	pay := func() error { return getError(payer.SubmitTransfer(ctx, transfer, wait)) }
+	approveWithToken(t, node, connectWithToken(t, node, approverRequest).Client, pay)
+	must(node.Client.RevokeToken(ctx, "treasurer"))
+	approveWithToken(t, node, connectWithToken(t, node, approverRequest).Client, pay) // A new token of that name revives nothing.
+	require.NoError(t, pay())
+}
+
+func TestApprovalEndsAtANodeThatLearnsOfTheRevocationFromTheLedger(t *testing.T) {
+	t.Parallel()
+	ledger, ctx, transfer := apitest.NewLedgerWithSecondary(t), t.Context(), newTransfer("2")
+	ledger.StartFinalizing()
+	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
+	payer, approver := connectWithToken(t, secondary, payerRequest).Client, connectWithToken(t, secondary, approverRequest).Client
+	ledger.SendTokens(secondary, primary)
+	pay := func() error { return getError(payer.SubmitTransfer(ctx, transfer, wait)) }
+	approveWithToken(t, secondary, approver, pay)
+	must(primary.Client.RevokeToken(ctx, "treasurer"))
+	assertCode(t, client.CodeApprovalRequired, pay())
+}
+
+func TestRevocationOfAnApproverCancelsThePendingPayment(t *testing.T) {
+	t.Parallel()
+	ledger, ctx, transfer := apitest.NewLedger(t, 1), t.Context(), newTransfer("2")
+	node := ledger.Nodes[0]
+	payer := connectWithToken(t, node, payerRequest).Client
+	pay := func() error { return getError(payer.SubmitTransfer(ctx, transfer, client.Options{})) }
+	approveWithToken(t, node, connectWithToken(t, node, approverRequest).Client, pay)
+	require.NoError(t, pay())
+	delayed := ledger.DelayBatches(1)
+	result := make(chan error, 1)
+	go func() { result <- getError(node.Client.RevokeToken(ctx, "treasurer")) }()
+	ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+	require.NoError(t, <-result)
+	ledger.CommitDelayedBatches(delayed)
+	require.Equal(t, client.StatusRejected, must(node.Client.GetTransfer(ctx, node.Member, transfer.ID, client.Options{})).Status)
+}
+
+func TestRevocationOfAnApproverNamesTheSignedCounterLeg(t *testing.T) {
+	t.Parallel()
+	ledger, ctx, offer := apitest.NewLedger(t, 1), t.Context(), newOffer("")
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0]
+	payer := connectWithToken(t, node, payerRequest).Client
+	sign := func() error { return getError(payer.SignCounterLeg(ctx, offer)) }
+	approveWithToken(t, node, connectWithToken(t, node, approverRequest).Client, sign)
+	require.NoError(t, sign())
+	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "treasurer")), offer.ID)
+	must(node.Client.RevokeToken(ctx, "payer"))
+	require.NoError(t, getError(node.Client.RevokeToken(ctx, "treasurer")))
+}
+
+func TestRevocationFailsWhileItsReservedTransferIsOpen(t *testing.T) {
+	t.Parallel()
+	r, transfer := newRemittances(t), newRemittance()
+	node, ctx := r.Nodes[0], t.Context()
+	r.reserveTransfer() // That of the root token does not count.
+	must(connectWithToken(t, node, clerkRequest).Client.SubmitTransfer(ctx, transfer, client.Options{Wait: true, SkipDecisions: true}))
+	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "clerk")), transfer.ID)
+	must(r.refuseTransfer(transfer.ID, "FRAD"))
+	require.NoError(t, getError(node.Client.RevokeToken(ctx, "clerk")))
+}
+
+func TestOnlyNodeWithoutAPaymentKeyRevokesOnceNothingCanPay(t *testing.T) {
+	t.Parallel()
+	ledger, ctx := apitest.NewLedger(t, 1), t.Context()
+	node := ledger.AddRestartableNode()
+	signOffer(t, connectWithToken(t, node, clerkRequest).Client)
+	restartNode(ledger, node, func() { node.LacksPaymentKey = true })
+	revokeToken := func(name string) error {
+		result := make(chan error, 1)
+		go func() { result <- getError(node.Client.RevokeToken(ctx, name)) }()
+		ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+		return <-result
+	}
+	require.ErrorContains(t, revokeToken("clerk"), "no payment key")
+	connectWithToken(t, node, client.TokenRequest{Name: "relay", Scopes: clerkRequest.Scopes})
+	require.NoError(t, revokeToken("relay"), "this node has signed nothing for it")
+	ledger.AdvanceTime(time.Hour + 2*protocol.MaxFinalityLag)
+	require.NoError(t, revokeToken("clerk"), "its counter leg has expired")
+}
+
+func TestNodeWithoutAPaymentKeyWaitsForTheFenceOfAnother(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
+	primary, keyless := ledger.Nodes[0], ledger.Nodes[1]
+	restartNode(ledger, keyless, func() { keyless.LacksPaymentKey = true })
+	ledger.StartFinalizingWithHeartbeat()
+	connectWithToken(t, primary, clerkRequest)
+	ledger.SendTokens(primary, keyless)
+	primary.SetState(client.NodeStalled)
+	require.ErrorContains(t, getError(keyless.Client.RevokeToken(ctx, "clerk")), "no other node has written one")
+	primary.SetState(client.NodeReady)
+	require.NoError(t, getError(keyless.Client.RevokeToken(ctx, "clerk")))
+}
+
+func TestRootTokenRevokesANameThatOnlyAnotherNodeKnows(t *testing.T) {
+	t.Parallel()
+	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
+	ledger.StartFinalizing()
+	clerk, secondary := connectWithToken(t, ledger.Nodes[0], clerkRequest).Client, ledger.Nodes[1]
+	operator := connectWithToken(t, secondary, client.TokenRequest{Name: "operator", Scopes: []client.Scope{client.ScopeOperate}}).Client
+	assertCode(t, client.CodeUnavailable, getError(operator.RevokeToken(ctx, "clerk")))
+	require.ErrorContains(t, getError(secondary.Client.RevokeToken(ctx, "clerk")), "it has now ended")
+	assertCode(t, client.CodeUnauthenticated, sendPayment(t, clerk))
+}
+
+func TestNodeThatIsBehindTheActivationRevokesWithAFence(t *testing.T) {
+	t.Parallel()
+	ledger := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion3Fixture(4, 4, 4))
+	secondary := ledger.Nodes[1]
+	connectWithToken(t, secondary, clerkRequest)
+	deliverCommits := ledger.WithholdCommits(secondary)
+	ledger.CommitActivation(protocol.Version4)
+	result := make(chan error, 1)
+	go func() { result <- getError(secondary.Client.RevokeToken(t.Context(), "clerk")) }()
+	batches := ledger.DelayBatches(1)
+	deliverCommits()
+	ledger.CommitDelayedBatches(batches)
+	ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+	entries := must(secondary.Client.ReadLedger(t.Context(), client.LedgerQuery{})).Entries
+	require.True(t, slices.ContainsFunc(entries, func(entry client.Entry) bool { return entry.Type == "fence" }), "result %v", <-result)
+}

@@ -1,0 +1,58 @@
+package tokenstore
+
+import (
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// An approval holds only while its approver is not revoked. See journal/bugs/revoked-approver-approval-pays.md.
+
+// identifyApprover sets the ApproverHash that release 0.4.0 does not store or send. A name that was reused after the request
+// selects the earlier token, so the payment may need another approval.
+func (s *Store) identifyApprover(approval *Approval) {
+	if approval.Decision == Approved && approval.DecidedBy != RootName && approval.ApproverHash == (protocol.Hash{}) {
+		namesakes := slices.DeleteFunc(s.ListTokens(), func(token *Token) bool { return token.GetName() != approval.DecidedBy })
+		approval.ApproverHash = findHolderOfName(namesakes, approval.getRequestTime())
+	}
+}
+
+// isInForce reports whether the root token, or a known token that is not revoked, has approved approval.
+func (s *Store) isInForce(approval Approval) bool {
+	approver := (*s.tokensByHash.Load())[approval.ApproverHash]
+	return approval.Decision == Approved && (approval.DecidedBy == RootName || (approver != nil && !approver.IsRevoked()))
+}
+
+// withdrawRevokedDecision returns an unused approval of a revoked approver as waiting. It keeps ApproverHash for ListApprovalsBy.
+func (s *Store) withdrawRevokedDecision(approval Approval) Approval {
+	approver := (*s.tokensByHash.Load())[approval.ApproverHash]
+	if approval.Decision == Approved && !approval.IsUsed && approver != nil && approver.IsRevoked() {
+		approval.Decision, approval.DecidedBy = Waiting, ""
+	}
+	return approval
+}
+
+// ListApprovalsBy returns the approvals that one of approvers has given, and that no other token has decided since.
+func (s *Store) ListApprovalsBy(approvers []*Token) []Approval {
+	return slices.DeleteFunc(s.ListApprovals(), func(approval Approval) bool {
+		return approval.Decision == Declined || !slices.ContainsFunc(approvers, func(token *Token) bool { return token.Hash == approval.ApproverHash })
+	})
+}
+
+// FindRequester returns the token that requested approval, or nil.
+func (s *Store) FindRequester(approval Approval) *Token {
+	return (*s.tokensByHash.Load())[approval.TokenHash]
+}
+
+// ListApprovers returns the named tokens whose approvals the request would use.
+func (p *Spending) ListApprovers() (approvers []*Token) {
+	p.store.mutex.Lock()
+	defer p.store.mutex.Unlock()
+	for _, id := range p.approvalIDs {
+		approval := p.store.approvals[id]
+		if approver := (*p.store.tokensByHash.Load())[approval.ApproverHash]; approval.Decision == Approved && approver != nil && !slices.Contains(approvers, approver) {
+			approvers = append(approvers, approver)
+		}
+	}
+	return approvers
+}

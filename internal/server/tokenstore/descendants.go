@@ -1,0 +1,101 @@
+package tokenstore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+// A token ends with the named token that created it, because a thief may have done that. See journal/bugs/removed-secondary-keeps-tokens.md.
+
+// collectDescendants appends to ancestors each of tokens that one of them has created, directly or not.
+func collectDescendants(tokens, ancestors []*Token, getCreatorHash func(*Token) protocol.Hash) []*Token {
+	children, isCollected := map[protocol.Hash][]*Token{}, map[protocol.Hash]bool{}
+	for _, token := range tokens {
+		creatorHash := getCreatorHash(token)
+		children[creatorHash] = append(children[creatorHash], token)
+	}
+	for _, ancestor := range ancestors {
+		isCollected[ancestor.Hash] = true
+	}
+	delete(children, protocol.Hash{})
+	for index := 0; index < len(ancestors); index++ {
+		for _, child := range children[ancestors[index].Hash] {
+			if !isCollected[child.Hash] {
+				isCollected[child.Hash], ancestors = true, append(ancestors, child)
+			}
+		}
+	}
+	return ancestors
+}
+
+// revokeDescendants ends each of tokens whose stated creator is revoked. A token of release 0.4.0 states none, so the upgrade
+// does not end those whose creator was revoked before it.
+func revokeDescendants(tokens []*Token) {
+	revoked := slices.DeleteFunc(slices.Clone(tokens), func(token *Token) bool { return !token.IsRevoked() })
+	for _, token := range collectDescendants(tokens, revoked, func(token *Token) protocol.Hash { return token.CreatorHash }) {
+		token.endValidity()
+	}
+}
+
+// ListAffectedTokens returns the tokens that a revocation of name ends: those with that name, oldest first, and then their descendants.
+func (s *Store) ListAffectedTokens(name string) []*Token {
+	tokens, tokensByName := s.ListTokens(), map[string][]*Token{}
+	for _, token := range tokens {
+		tokensByName[token.GetName()] = append(tokensByName[token.GetName()], token)
+	}
+	affected := slices.Clone(tokensByName[name])
+	for _, token := range tokens { // The store may lack the creator itself.
+		if token.CreatedBy == name && token.GetName() != name {
+			affected = append(affected, token)
+		}
+	}
+	return collectDescendants(tokens, affected, func(token *Token) protocol.Hash {
+		if token.CreatorHash != (protocol.Hash{}) || token.CreatedBy == RootName {
+			return token.CreatorHash
+		}
+		return findHolderOfName(tokensByName[token.CreatedBy], token.CreatedAt)
+	})
+}
+
+// findHolderOfName returns the hash of the last of namesakes, which are oldest first, that was created by instant.
+// Otherwise it returns that of the first, or zero.
+func findHolderOfName(namesakes []*Token, instant time.Time) (hash protocol.Hash) {
+	for index, token := range namesakes {
+		if index == 0 || !token.CreatedAt.After(instant) {
+			hash = token.Hash
+		}
+	}
+	return hash
+}
+
+// findCreator returns the named token that created t, or nil.
+func (s *Store) findCreator(token *Token) *Token {
+	if token.CreatorHash == (protocol.Hash{}) {
+		return nil
+	}
+	return (*s.tokensByHash.Load())[token.CreatorHash]
+}
+
+// IsKnownToEveryPeer reports whether each of the member's other nodes has sent token as valid. A later revocation of its
+// creator at any of them then fences it too.
+func (s *Store) IsKnownToEveryPeer(token *Token) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return slices.Contains(token.holdingPeers, peer) })
+}
+
+func (s *Store) recordHolderLocked(sender protocol.PublicKey, records []tokenRecord) {
+	for _, record := range records {
+		if token := (*s.tokensByHash.Load())[record.Definition.Hash]; !record.IsRevoked && !slices.Contains(token.holdingPeers, sender) {
+			token.holdingPeers = append(token.holdingPeers, sender)
+		}
+	}
+}
+
+// DiscardToken durably revokes a token whose secret nobody has received.
+func (s *Store) DiscardToken(token *Token) error {
+	s.mergeState(sharedState{Tokens: []tokenRecord{{token.definition, true}}})
+	return s.syncFiles()
+}
