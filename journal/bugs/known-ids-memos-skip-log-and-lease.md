@@ -7,7 +7,7 @@
 **Cause.** The lease and the log asked one function whether a request reads memos. Each handler decided by the token's scope whether to add them, and each called `confirmToken` or did not.
 
 **Fix.** `decideGrant` in `token_policy.go` makes both decisions before any handler runs, and the log, the lease and the handlers read its result. A route that it does not list gets no memo, and needs a current ledger unless it is a `GET`.
-Submissions are listed, because the repeat of a stored one must work in a stall. They get the lease there, and `confirmToken` on their one way into the outbox.
+Submissions are listed, because the repeat of a stored one must work in a stall. They get the lease there, and `confirmToken` on their one way into the outbox. The route now takes `omit_memos`.
 
 **Rejected.** Leaving memos out silently when the lease has ended. A client would take the memo for absent.
 

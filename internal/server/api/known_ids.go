@@ -26,7 +26,7 @@ func (s *queryService) filterKnownIDs(writer http.ResponseWriter, request *http.
 		return err
 	}
 	if includesOperations {
-		known.Operations = s.describeKnownStates(request.Context(), states, getToken(request).HasScope(client.ScopeReadMemos))
+		known.Operations = s.describeKnownStates(request.Context(), states, mayReadMemos(request))
 	}
 	document := acquireBuffer()
 	defer releaseBuffer(document)

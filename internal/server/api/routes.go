@@ -100,7 +100,7 @@ func (s *server) listLedgerRoutes() []route {
 		{id: "filterKnownIDs", method: http.MethodGet, path: "/v1/transfers/known", summary: "Remove from a list of the member's IDs those whose look-up gives 404",
 			handle: s.filterKnownIDs, requiredParameter: "ids", response: client.IDList{}, protobufResponse: IDListResponse{}, parameters: []queryParameter{
 				{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."},
-				{"include_operations", huma.TypeBoolean, "Adds the result of each successful look-up."},
+				{"include_operations", huma.TypeBoolean, "Adds the result of each successful look-up."}, omitMemosParameter,
 			}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, response: receiptbuilder.Document{}, parameters: append([]queryParameter{

@@ -66,7 +66,7 @@ func decideGrant(request *http.Request, route *route, token *tokenstore.Token) t
 
 // readsMemos reports whether request asks for stored memos, or searches them.
 func readsMemos(request *http.Request, route *route) bool {
-	if !slices.Contains(route.parameters, omitMemosParameter) && route.id != "filterKnownIDs" {
+	if !slices.Contains(route.parameters, omitMemosParameter) {
 		return route.id == "submitMessage" // It finds the original of a return or a recall by its EndToEndId.
 	}
 	query := newQueryParser(request)

@@ -134,12 +134,12 @@ func TestNoRouteReturnsAMemoWithoutItsLease(t *testing.T) {
 	replacer := strings.NewReplacer("{debtor}", "member-000", "{member}", "member-000", "{id}", transfer.ID, "{account}", "usd")
 	requests := [][3]string{
 		{http.MethodPost, "/v1/transfers?", encodeJSON(transfer)}, {http.MethodPost, "/v1/cancellations?", encodeJSON(client.CancellationRequest{ID: transfer.ID})},
+		{http.MethodGet, "/v1/transfers/known?include_operations=true&ids=" + transfer.ID + "&"},
 	}
 	for _, request := range requests {
 		require.Contains(t, string(sendRequest(secondary, request[0], request[1], request[2]).body), transfer.Memo, "%s with the root token", request[1])
 		require.Equal(t, http.StatusOK, sendRequest(clerk, request[0], request[1]+"omit_memos=true", request[2]).status, request[1])
 	}
-	requests = append(requests, [3]string{http.MethodGet, "/v1/transfers/known?include_operations=true&ids=" + transfer.ID + "&"})
 	for _, path := range listAPIPaths(secondary, http.MethodGet) {
 		if path != "/v1/events" { // It never ends.
 			requests = append(requests, [3]string{http.MethodGet, replacer.Replace(path) + "?"})
