@@ -70,6 +70,9 @@ type Clock struct {
 	trust wallClockTrust
 	// isWallClockRefuted is set while the latest step was back from the wall clock, to the time of a quorum.
 	isWallClockRefuted bool
+	// isAfterLedger is set while the time is unverified, but follows a checkpoint. A forward step of the wall clock may then be the
+	// error rather than its correction, and would move ledger time for good. So a signer neither follows nor reports it alone.
+	isAfterLedger bool
 	// isCorroborated is the result of IsCorroborated.
 	isCorroborated bool
 	// The node's time is the reference time plus a correction, which slews from startCorrection at
@@ -101,7 +104,7 @@ func (c *Clock) GetTime() time.Time {
 func (c *Clock) GetReferenceTime() time.Time { return c.origin.Add(c.host.GetElapsedTime()) }
 
 // GetReportedTime returns the time to send to peers: the wall time, kept near the node's time. A step of
-// most signers' wall clocks thus only slews the network. An unconfirmed wall clock that is ahead is reported
+// most signers' wall clocks thus only slews the network. A wall clock that is ahead of a time taken from other sources, or of one before the first checkpoint, is reported
 // whole, since it may be the correction of a time that the whole network took from an old checkpoint. One that
 // a quorum has refuted is not, or a rolling restart would confirm a step.
 func (c *Clock) GetReportedTime() time.Time {
@@ -109,7 +112,7 @@ func (c *Clock) GetReportedTime() time.Time {
 	defer c.mutex.RUnlock()
 	now := c.getTimeLocked()
 	offset := max(c.host.GetWallTime().Sub(now), -maxInfluence)
-	if c.trust == wallClockConfirmed || c.isWallClockRefuted {
+	if c.trust == wallClockConfirmed || c.isWallClockRefuted || c.isAfterLedger {
 		offset = min(offset, maxInfluence)
 	}
 	return now.Add(offset)
@@ -193,7 +196,12 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 	}
 	c.slewStartTime, c.startCorrection, c.targetCorrection = referenceTime, correction, correction
 
-	step := observed.computeStep(c.trust)
+	c.isAfterLedger = observed.isSigner && c.trust == wallClockUnverified && certifiedSlot > 0 && !isBeforeLedger(network, certifiedSlot, now)
+	stepTrust := c.trust
+	if c.isAfterLedger && observed.wallOffset > 0 {
+		stepTrust = wallClockConfirmed
+	}
+	step := observed.computeStep(stepTrust)
 	if isBeforeLedger(network, certifiedSlot, now) {
 		// The certificate is a quorum's report, even if some of its signers no longer report that time.
 		step = max(step, network.GetSlotTime(certifiedSlot).Sub(now))

@@ -28,6 +28,8 @@ type testCluster struct {
 	network *protocol.Network
 	nodes   []*testNode
 	elapsed time.Duration
+	// certifiedSlot is that of the last checkpoint.
+	certifiedSlot protocol.Slot
 	// editSamples, if set, changes what a member measures.
 	editSamples func([]clock.Sample) []clock.Sample
 }
@@ -57,14 +59,14 @@ func (c *testCluster) runFor(duration time.Duration) {
 			if c.editSamples != nil {
 				samples = c.editSamples(samples)
 			}
-			err := node.Synchronize(c.network, protocol.MemberIndex(index), 0, samples)
+			err := node.Synchronize(c.network, protocol.MemberIndex(index), c.certifiedSlot, samples)
 			advance := node.GetTime().Sub(previousTimes[index])
 			if !previousTimes[index].IsZero() && (advance-clock.UpdateInterval).Abs() > clock.UpdateInterval/20 {
 				c.t.Fatalf("the time of member %d advanced by %s in %s", index, advance, clock.UpdateInterval)
 			}
 			if err != nil {
 				node.stepCount++
-				node.StartRun(c.network, 0)
+				node.StartRun(c.network, c.certifiedSlot)
 			}
 			previousTimes[index] = node.GetTime()
 		}

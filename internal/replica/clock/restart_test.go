@@ -48,3 +48,18 @@ func TestTimeThatIsAheadAtUpToAThirdOfTheSignersIsNotCorroborated(t *testing.T) 
 	require.True(t, c.nodes[0].IsCorroborated())
 	c.assertNodes(c.nodes[:2], time.Second, 1)
 }
+
+func TestSignersThatStartedInAPartitionDoNotFollowALaterForwardStep(t *testing.T) {
+	c := newCluster(t, 4, 0, 0, 0, 0)
+	c.runFor(time.Second)
+	c.certifiedSlot = c.network.GetSlotAt(c.getTrueTime())
+	c.editSamples = func(samples []clock.Sample) []clock.Sample { return samples[:2] }
+	c.nodes[0].restartProcess()
+	c.nodes[1].restartProcess()
+	c.runFor(12 * time.Second)
+	setWallOffsets(c.nodes[:3], time.Hour)
+	c.runFor(6 * time.Second)
+	c.editSamples = nil
+	c.runFor(10 * time.Second)
+	c.assertNodes(c.nodes, 2*time.Second, 0)
+}
