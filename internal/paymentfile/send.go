@@ -234,6 +234,9 @@ func (p *Plan) usesUncoveredAccount(result *Result) bool {
 // submitChunk fails if a payment must be sent again, since later ones must not overtake it, and on a
 // conflict, which means that a concurrent run is sending these IDs or these payments in another form.
 func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Options) error {
+	if options.Wait { // Such a request keeps no order if it is split, so it must start no payment that was held back.
+		indexes = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return p.Results[index].Status == StatusRefused })
+	}
 	if err := ctx.Err(); err != nil || len(indexes) == 0 {
 		return err
 	}

@@ -8,3 +8,6 @@
 
 **Open.** Only that machine knows the attempt, and a thief holds every key with which it could prove it. The node can thus accept both or neither. No outcome is false, and a repeat at another node gets one.
 The expected-failure test is `TestKnownIssuesStillShow/revocation-strands-replaced-secondary`.
+
+**After a rotation without a revocation.** An independent tester (a model), testing the known issues, showed the same result, and suggested accepting a handoff under a key that was only rotated. It was not built. A handoff cites no block, and a thief could
+cite any old one, so the holder of a removed machine could again expire the member's future IDs with two retired keys. That breaks the invariant that a retired key has no power. The removed node lists these transfers as pending, so that an operator can repeat or cancel them.

@@ -74,8 +74,8 @@ func iterateOperations(records []*record) iter.Seq[*protocol.Operation] {
 }
 
 // FollowOperation makes the rows of s execute after the member's operation with id, and after the rows that precede it.
-// It must precede AdmitRows.
-func (m *Machine) FollowOperation(s *Submission, id protocol.OperationID) {
+// It must precede AdmitRows. If mayLackEarlierRows, those can be pending at another node although id has an entry.
+func (m *Machine) FollowOperation(s *Submission, id protocol.OperationID, mayLackEarlierRows bool) {
 	key := protocol.OperationKey{Member: m.config.Self, ID: id}
 	s.request = &orderedRequest{followed: m.table.records[key], earlierCount: m.table.admissionCount, awaitsEarlierRows: true}
 	var followed *protocol.Operation
@@ -83,7 +83,7 @@ func (m *Machine) FollowOperation(s *Submission, id protocol.OperationID) {
 		followed, s.request.rows, s.request.awaitsEarlierRows = pending.operation, []*record{pending}, pending.isTrailingRepeat
 	} else if entries, err := m.readEntries(key); err != nil {
 		return
-	} else if entries.Entry.Outcome != protocol.OutcomeExpiredEntry {
+	} else if entries.Entry.Outcome != protocol.OutcomeExpiredEntry && !mayLackEarlierRows {
 		followed = entries.Entry.Operation
 	}
 	if s.refusal == nil && (followed == nil || followed.Kind == protocol.KindCancellation) {

@@ -38,7 +38,8 @@ func (s *Service) admitOperations(ctx context.Context, operations []protocol.Ope
 	if !isOrdered {
 		submission.IgnoreRowOrder()
 	} else if options.After != (protocol.OperationID{}) {
-		s.runStep(func() { s.machine.FollowOperation(submission, options.After) })
+		mayLackEarlierRows := s.mayLackRowsBefore(options.After)
+		s.runStep(func() { s.machine.FollowOperation(submission, options.After, mayLackEarlierRows) })
 	}
 	var synced outbox.Signal
 	submission.Authorize, submission.LimitDefaultExpiry = options.Authorize, options.LimitDefaultExpiry
@@ -57,6 +58,16 @@ func (s *Service) admitOperations(ctx context.Context, operations []protocol.Ope
 	}
 	endAdmission(options)
 	return submission.Results, synced
+}
+
+// mayLackRowsBefore reports whether the request that had id may have gone to another node of the member, which is unreachable.
+// A row that repeats a final operation has an entry, while that node still holds the rows before it.
+func (s *Service) mayLackRowsBefore(id protocol.OperationID) bool {
+	isUnreachable := func(node protocol.MemberIndex) bool {
+		_, isLive := s.config.Peers.GetRoundTripTime(node)
+		return !isLive
+	}
+	return slices.ContainsFunc(s.listOtherNodes(), isUnreachable) && s.FindTimeline(protocol.OperationKey{Member: s.config.Self, ID: id}) == nil
 }
 
 // SubmitBatch is Submit for a client-signed batch of any member, whose signatures are verified. The
