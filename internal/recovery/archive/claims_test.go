@@ -280,3 +280,40 @@ func TestStatusHasTheKeeperCountBeforeTheFirstPoll(t *testing.T) {
 		require.False(t, node.GetStatus().IsPollPending)
 	})
 }
+
+func TestFalseClaimHidesNoLostEntry(t *testing.T) {
+	for name, omitsEverySecondClaim := range map[string]bool{"steady claim": false, "claim that alternates with none": true} {
+		t.Run(name, func(t *testing.T) {
+			runClusterTest(t, true, testSegmentEntryCount/4, func(t *testing.T, c *testCluster) {
+				waitForQuiescence()
+				c.pruneAll()
+				lost, node := Range{testSegmentEntryCount, 2 * testSegmentEntryCount}, c.nodes[0]
+				for _, other := range c.nodes {
+					other.stop()
+					require.NoError(t, other.memory.RemoveAll(other.chunks.getSegmentPath(lost.First)))
+				}
+				keepers := ListKeepers(c.fixture.Genesis, node.Network.GetCurrentEpoch(), 1)
+				liar := c.nodes[slices.IndexFunc(c.nodes[:], func(other *testNode) bool { return other != node && !slices.Contains(keepers, other.Self) })]
+				var inventoryCount atomic.Int64
+				c.rewriters.Store(liar.Self, func(sent body) body {
+					claimed, isInventory := sent.(inventory)
+					if !isInventory {
+						return sent
+					} else if claimed.held = claimed.held.addRanges(lost); omitsEverySecondClaim && inventoryCount.Add(1)%2 == 0 {
+						claimed.held = nil
+					}
+					return claimed
+				})
+				for _, other := range c.nodes {
+					c.restartNode(other)
+				}
+				waitForQuiescence()
+				for range 20 {
+					time.Sleep(testMergeDepth / 4)
+					require.EqualValues(t, testSegmentEntryCount, node.GetStatus().UnavailableEntryCount)
+					require.True(t, statestore.IsPruned(node.CheckRangeIsAvailable(t.Context(), 0, lost.End)))
+				}
+			})
+		})
+	}
+}

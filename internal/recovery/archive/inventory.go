@@ -17,7 +17,8 @@ import (
 type poller struct {
 	*Service
 	mutex sync.Mutex
-	// failedSamples has for each peer the claimed position that it did not serve. It is asked for that again, and does not count meanwhile.
+	// failedSamples has for each peer the claimed position that it did not serve. The peer does not count until it passes a sample,
+	// which is of that position while it claims it.
 	failedSamples map[protocol.MemberIndex]uint64
 	// sampleTimes has when each peer's next sample is due: once per merge depth, since it costs the peer several block reads.
 	sampleTimes map[protocol.MemberIndex]time.Time
@@ -95,8 +96,9 @@ func (p *poller) runRound(ctx context.Context, maxInterval time.Duration) {
 	}
 	inventories := map[protocol.MemberIndex]inventory{p.Self: p.getOwnInventory()}
 	for _, peer := range peers {
-		if _, hasFailed := p.failedSamples[peer]; !hasFailed {
-			inventories[peer], _ = p.findInventory(peer)
+		claimed, _ := p.findInventory(peer)
+		if _, hasFailed := p.failedSamples[peer]; !hasFailed || len(claimed.held) == 0 {
+			inventories[peer] = claimed
 		}
 	}
 	assigned := p.getAssignment()
@@ -128,21 +130,39 @@ func (p *poller) pollPeer(ctx context.Context, peer protocol.MemberIndex, isSamp
 	claimed := received.held.intersectRanges(Range{0, p.getLedgerSize()})
 	p.mutex.Lock()
 	position, hasFailed := p.failedSamples[peer]
-	delete(p.failedSamples, peer)
 	p.mutex.Unlock()
+	candidates, findRoot := claimed, p.readProofRoot
+	if doubtful := p.selectDoubtful(claimed); len(doubtful) > 0 {
+		candidates, findRoot, isSampleDue = doubtful, p.fetchProofRoot, true
+	}
 	if len(claimed) == 0 || (!isSampleDue && !hasFailed) {
 		return
 	}
 	if !hasFailed || !claimed.HasPosition(position) {
-		sampled := claimed[rand.IntN(len(claimed))]
+		sampled := candidates[rand.IntN(len(candidates))]
 		position = sampled.First + rand.Uint64N(sampled.End-sampled.First)
 	}
-	if p.isSampleRefused(ctx, peer, claimed, position, p.readProofRoot) {
+	isRefused := p.isSampleRefused(ctx, peer, claimed, position, findRoot)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if delete(p.failedSamples, peer); isRefused {
 		p.metrics.failedSamples.Inc()
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
 		p.failedSamples[peer] = position
 	}
+}
+
+// selectDoubtful returns the settled part of claimed that neither this node nor, by the latest poll, an honest keeper holds.
+// Only the claimants' word shows that it exists, so every poll samples it.
+func (p *poller) selectDoubtful(claimed Ranges) Ranges {
+	assessed := p.assessment.Load()
+	if assessed == nil {
+		return nil
+	}
+	settled := claimed.intersectRanges(Range{p.State.GetLogFormat().UntimedEntryCount, assessed.settledSize})
+	if settled = settled.subtractRanges(assessed.keptRanges...); len(settled) == 0 {
+		return nil
+	}
+	return settled.subtractRanges(p.GetWholeRanges()...)
 }
 
 // proofRootFinder returns the ledger size, from end on, and the root in which a peer must prove an entry of a range that ends at end.

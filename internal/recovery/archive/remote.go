@@ -130,13 +130,13 @@ func (s *Service) fetchProvenEntries(ctx context.Context, first, end uint64) ([]
 }
 
 // CheckRangeIsAvailable returns a PrunedError if FetchEntries fails at the start of a part of [first, end) that neither the node nor
-// any peer's inventory has.
+// an honest keeper has.
 func (s *Service) CheckRangeIsAvailable(ctx context.Context, first, end uint64) error {
 	missing := newRanges(Range{first, end}).subtractRanges(s.GetReadableRanges()...)
 	if assessed := s.assessment.Load(); assessed != nil {
-		missing = missing.subtractRanges(assessed.heldRanges.subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})...)
+		missing = missing.subtractRanges(assessed.keptRanges.subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})...)
 	}
-	for _, part := range missing {
+	for _, part := range missing.splitRanges(s.Network.Timing.GetSegmentEntryCount()) {
 		if _, err := s.FetchEntries(ctx, part.First, part.First+1); err != nil {
 			return err
 		}

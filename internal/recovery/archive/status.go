@@ -40,6 +40,8 @@ type assessment struct {
 	Status
 	// heldRanges has every position that some node claims, settled or not.
 	heldRanges Ranges
+	// keptRanges has those that more than a third of their keepers claim, one of which is honest.
+	keptRanges Ranges
 	// inventories omits the peers that failed a sample. The holders of the entries before settledSize list them there.
 	inventories map[protocol.MemberIndex]inventory
 	settledSize uint64
@@ -47,10 +49,13 @@ type assessment struct {
 
 func newAssessment(counts []copyCount, assigned *assignment, settledSize uint64) *assessment {
 	result := &assessment{Status: Status{KeeperCount: assigned.keeperCount, Quorum: assigned.getQuorum()}}
-	var held []Range
+	var held, kept []Range
 	for _, count := range counts {
 		if count.isHeld {
 			held = append(held, count.Range)
+		}
+		if 3*count.keeperCount > assigned.keeperCount {
+			kept = append(kept, count.Range)
 		}
 		if count.End = min(count.End, settledSize); count.First >= count.End {
 			continue
@@ -68,6 +73,7 @@ func newAssessment(counts []copyCount, assigned *assignment, settledSize uint64)
 	}
 	slices.SortStableFunc(result.Ranges, func(a, b KeptRange) int { return cmp.Compare(a.KeeperCount, b.KeeperCount) })
 	result.Ranges, result.heldRanges = slices.Clone(result.Ranges[:min(len(result.Ranges), maxReportedRangeCount)]), newRanges(held...)
+	result.keptRanges = newRanges(kept...)
 	return result
 }
 
