@@ -157,6 +157,33 @@ func (b *Block) HasEnvelopesOf(member MemberIndex) bool {
 	return !slices.ContainsFunc(b.Batches, func(batch *Batch) bool { return !batch.HasEnvelopesOf(member) })
 }
 
+// CopyWithEnvelopesOf returns a copy of b that also has the envelopes of member, or nil if findOperation, which may return nil, lacks one.
+func (b *Block) CopyWithEnvelopesOf(member MemberIndex, findOperation func(OperationKey) *Operation) *Block {
+	completed, err := DecodeFilteredBody(b.Header, b.getFilteredBody())
+	if err != nil {
+		return nil
+	}
+	completed.filteredBody = nil
+	for _, batch := range completed.Batches {
+		isComplete := true
+		err := batch.attachEnvelopes(func(index int) []byte {
+			operation := &batch.Operations[index]
+			if !isComplete || !operation.LacksEnvelope() || !operation.IsParty(member) {
+				return nil
+			}
+			found := findOperation(operation.GetKey())
+			if isComplete = found != nil && !found.LacksEnvelope(); !isComplete {
+				return nil
+			}
+			return found.Memo
+		})
+		if err != nil || !batch.HasEnvelopesOf(member) {
+			return nil
+		}
+	}
+	return completed
+}
+
 // GetHeldSizeBytes returns the size of the encodings that b holds in memory. It is BodySizeBytes for a block that was decoded whole.
 func (b *Block) GetHeldSizeBytes() int {
 	sizeBytes := int(b.BodySizeBytes) + len(b.filteredBody)

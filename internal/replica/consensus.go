@@ -127,7 +127,9 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 		r.peers.repairer.RequestBlocks(output.MissingTurns)
 	}
 	for _, block := range output.AcceptedBlocks {
-		r.peers.repairer.AddBlock(block)
+		if block.IsWhole() || r.peers.isSubscriber() { // A holder's filtered block is final, and gives no shard.
+			r.peers.repairer.AddBlock(block)
+		}
 	}
 	r.peers.updateSubscriptions(&output, c.core.IsLagging())
 	c.core.SetTransitTime(r.peers.subscriptionClient.GetTransitTime())

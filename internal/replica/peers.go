@@ -48,6 +48,8 @@ type peerHandler struct {
 	blockVerifier      blockVerifier
 	subscriptionServer *subscription.Server
 	subscriptionClient *subscription.Client
+	// filteredHistoryRequest is the latest request of a holder for filtered blocks, or nil.
+	filteredHistoryRequest atomic.Pointer[catchup.BlockRequest]
 }
 
 func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {

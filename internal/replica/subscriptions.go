@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
@@ -37,14 +38,21 @@ func (h *peerHandler) handleSubscriptionMessage(from protocol.MemberIndex, messa
 		h.subscriptionServer.HandleRequest(from, request)
 		return nil
 	}
-	if !h.isSubscriber() { // The sender may have addressed this node's previous run.
+	response, isResponse := message.(*catchup.FilteredBlockResponse)
+	if !h.isSubscriber() && (!isResponse || !h.isRequestedHistory(response)) { // The sender may have addressed this node's previous run.
 		h.driver.CountDrop(dropUnrequested)
 		return nil
 	}
-	if response, isResponse := message.(*catchup.FilteredBlockResponse); isResponse {
+	if isResponse {
 		return h.handleFilteredResponse(from, response)
 	}
 	return h.subscriptionClient.HandleMessage(from, message)
+}
+
+// isRequestedHistory reports whether response has a block of a holder's latest request for filtered blocks, all of which are finalized.
+func (h *peerHandler) isRequestedHistory(response *catchup.FilteredBlockResponse) bool {
+	request := h.filteredHistoryRequest.Load()
+	return request != nil && response.IsCertifiedAncestor && slices.Contains(request.Hashes, response.Hash)
 }
 
 func (h *peerHandler) handleFilteredResponse(from protocol.MemberIndex, response *catchup.FilteredBlockResponse) error {
@@ -69,6 +77,9 @@ func (h *peerHandler) handleFilteredResponse(from protocol.MemberIndex, response
 // filterRequest makes a subscriber's request for blocks ask for filtered ones. It returns any other message as it is.
 func (h *peerHandler) filterRequest(message protocol.Message) protocol.Message {
 	request, isBlockRequest := message.(*catchup.BlockRequest)
+	if isBlockRequest && request.IsFiltered {
+		h.filteredHistoryRequest.Store(request)
+	}
 	if !isBlockRequest || !h.isSubscriber() {
 		return message
 	}

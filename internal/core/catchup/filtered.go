@@ -53,7 +53,7 @@ func (m *BlockRequest) getCostBytes(header *protocol.Header) int {
 	return int(header.BodySizeBytes)
 }
 
-// FilteredBlockResponse responds to a BlockRequest with IsFiltered. A subscriber checks it, and passes it
+// FilteredBlockResponse responds to a BlockRequest with IsFiltered. The requester checks it, and passes it
 // to its Fetcher as a BlockResponse or a CertifiedBlockResponse.
 type FilteredBlockResponse struct {
 	protocol.FilteredBlock
@@ -70,7 +70,13 @@ func (m *FilteredBlockResponse) AppendTo(buffer []byte) []byte {
 	return m.FilteredBlock.AppendTo(codec.AppendBool(buffer, m.IsCertifiedAncestor))
 }
 
-// buildBlockResponse returns nil unless the stored block has every envelope that request asks for.
+// OperationFinder is a Source that can have an envelope outside its block, as a subscriber does in its archive.
+type OperationFinder interface {
+	// FindOperation returns the final operation with key, or nil.
+	FindOperation(key protocol.OperationKey) *protocol.Operation
+}
+
+// buildBlockResponse returns nil unless the source has every envelope that request asks for.
 func (s *Server) buildBlockResponse(request *BlockRequest, hash protocol.Hash) (protocol.Message, error) {
 	if !request.IsFiltered {
 		encoded, err := s.source.ReadEncodedBlock(hash)
@@ -80,6 +86,9 @@ func (s *Server) buildBlockResponse(request *BlockRequest, hash protocol.Hash) (
 		return &EncodedBlockResponse{Request: request, Encoded: encoded}, nil
 	}
 	block, err := s.source.ReadStoredBlock(hash)
+	if finder, canFind := s.source.(OperationFinder); canFind && block != nil && request.IsBulk && !block.HasEnvelopesOf(request.Member) {
+		block = block.CopyWithEnvelopesOf(request.Member, finder.FindOperation)
+	}
 	if block == nil || !block.HasEnvelopesOf(request.Member) {
 		return nil, err
 	}

@@ -20,6 +20,7 @@ const (
 type queuedSegment struct {
 	Segment
 	costBytes int
+	supplier  protocol.MemberIndex
 }
 
 // history is the queue of finalized segments that this node has not executed.
@@ -32,6 +33,7 @@ type history struct {
 	// source, if hasSource, is the last peer that supplied old history, and has not failed since. Every peer has the recent one.
 	source    protocol.MemberIndex
 	hasSource bool
+	filtered  filteredHistory
 }
 
 func (h *history) getLastSlot() protocol.Slot {
@@ -52,6 +54,10 @@ func sumCostBytes(segments []queuedSegment) (costBytes int) {
 // it again. Few peers may hold an old range, so every second request goes to the one that last supplied some.
 // The others go to random peers, so a slow or Byzantine one cannot set the pace.
 func (f *Fetcher) PollHistory(now time.Time) time.Time {
+	return slices.MinFunc([]time.Time{f.requestSegments(now), f.requestFilteredHistory(now)}, time.Time.Compare)
+}
+
+func (f *Fetcher) requestSegments(now time.Time) time.Time {
 	segments, state := f.history.segments, &f.history.request
 	if len(segments) > 0 && (segments[len(segments)-1].Certificate.Checkpoint.EndsEpoch() || sumCostBytes(segments) >= maxQueuedBytes) {
 		return now.Add(idlePollInterval)
@@ -81,7 +87,7 @@ func (f *Fetcher) handleHistory(now time.Time, from protocol.MemberIndex, segmen
 			f.statistics.RejectedHistoryCount++
 			break
 		}
-		queued := queuedSegment{Segment: segment}
+		queued := queuedSegment{Segment: segment, supplier: from}
 		for _, header := range segment.Headers {
 			queued.costBytes += headerCostBytes + int(header.BodySizeBytes)
 			f.history.isQueued[header.Hash] = true

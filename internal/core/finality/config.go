@@ -41,6 +41,8 @@ type Config struct {
 	Chain     Chain
 	SlotChain SlotChain
 	Peers     protocol.PeerView
+	// GetFinalSlot, unless nil, returns the slot of the last block that the node has finalized.
+	GetFinalSlot func() protocol.Slot
 	// Nonce must differ at every start.
 	Nonce Nonce
 	// CompactionRecordCount is the number of appended records after which the vote log is compacted.

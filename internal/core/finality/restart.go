@@ -13,11 +13,17 @@ import (
 // handshake. The nearest quorum can reply before that.
 const connectionDelay = 2 * time.Second
 
+// overrideQueryDelay is how long an overridden signer that has a quorum of replies waits for the nodes that are no signers.
+// After a restore, the latest finalization may be at any of them.
+const overrideQueryDelay = 3 * time.Second
+
 // queryState tracks the restart query to the current epoch's signers. A new epoch starts it again.
 type queryState struct {
 	// replied lists the other signers that have replied, and reliable those of them not recovering.
 	replied, reliable []protocol.MemberIndex
-	retryDeadline     time.Duration
+	// repliedOthers lists the nodes that have replied and are no signers.
+	repliedOthers []protocol.MemberIndex
+	retryDeadline time.Duration
 	// lateReplyDeadline ends the wait for the signers beyond a quorum. It is 0 until a quorum has replied.
 	lateReplyDeadline time.Duration
 	// firstSafeView is above the votes that precede the restart. It is set when the query completes.
@@ -70,11 +76,27 @@ func (m *Machine) advanceRestart() {
 	recipients := slices.DeleteFunc(slices.Clone(m.epoch.Signers), func(signer protocol.MemberIndex) bool {
 		return signer == m.config.Self || slices.Contains(counted, signer)
 	})
-	if len(recipients) > 0 {
+	if recipients = append(recipients, m.listAwaitedOthers()...); len(recipients) > 0 {
 		// As a synced message, the query also makes a change to the recovering state durable.
 		query := &RestartQuery{Nonce: m.config.Nonce, Progress: m.getProgress()}
 		m.output.SyncedMessages = append(m.output.SyncedMessages, protocol.Envelope{Recipients: recipients, Message: query})
 	}
+}
+
+// listAwaitedOthers returns the nodes beyond the signers whose reply an overridden signer lacks.
+func (m *Machine) listAwaitedOthers() []protocol.MemberIndex {
+	if m.log.trust != trustOverridden {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(m.epoch.Peers), func(peer protocol.MemberIndex) bool {
+		return peer == m.config.Self || m.epoch.IsSigner(peer) || slices.Contains(m.query.repliedOthers, peer)
+	})
+}
+
+// isOverriddenBelowFinal reports whether an overridden signer lacks the blocks of a finalization. It stays overridden until it has
+// them, because a restart would forget that certificate.
+func (m *Machine) isOverriddenBelowFinal() bool {
+	return m.log.trust == trustOverridden && m.final != nil && m.config.GetFinalSlot != nil && m.final.Checkpoint.Slot > m.config.GetFinalSlot()
 }
 
 // awaitsLateReplies reports whether a live signer may still reveal a lost vote. A relayed vote is held
@@ -84,6 +106,9 @@ func (m *Machine) awaitsLateReplies() bool {
 	if m.query.lateReplyDeadline == 0 {
 		m.query.lateReplyDeadline = m.clock.elapsed + requestRetryInterval + 2*m.delay.getBound()
 	}
+	if m.clock.elapsed < m.query.lateReplyDeadline+overrideQueryDelay && len(m.listAwaitedOthers()) > 0 {
+		return true
+	}
 	return m.log.trust != trustRecovering && m.clock.elapsed < m.query.lateReplyDeadline &&
 		slices.ContainsFunc(m.epoch.Signers, func(signer protocol.MemberIndex) bool {
 			return signer != m.config.Self && !slices.Contains(m.query.replied, signer) && (m.clock.elapsed < connectionDelay || m.isLive(signer))
@@ -92,7 +117,7 @@ func (m *Machine) awaitsLateReplies() bool {
 
 // tryResume completes the restart once enough replies have arrived.
 func (m *Machine) tryResume() bool {
-	if m.isObserverWithCopy() && m.mayEpochHaveEnded() {
+	if (m.isObserverWithCopy() && m.mayEpochHaveEnded()) || m.isOverriddenBelowFinal() {
 		return false
 	}
 	firstSafeView := m.qualifyView(m.view - 1 + recoveryViewMargin)
@@ -168,7 +193,13 @@ func (m *Machine) handleRestartReply(from protocol.MemberIndex, reply *RestartRe
 	for _, certificate := range reply.Certificates {
 		m.addCertificate(certificate, sourceLocal)
 	}
-	if m.isResumed || reply.Epoch != m.epoch.Number || !m.epoch.IsSigner(from) {
+	if m.isResumed || reply.Epoch != m.epoch.Number {
+		return
+	}
+	if !m.epoch.IsSigner(from) {
+		if !slices.Contains(m.query.repliedOthers, from) {
+			m.query.repliedOthers, m.needsAdvance = append(m.query.repliedOthers, from), true
+		}
 		return
 	}
 	if !slices.Contains(m.query.replied, from) {

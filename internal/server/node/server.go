@@ -6,6 +6,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -49,6 +50,26 @@ func (h storedHistory) ReadChainLink(height uint64) (catchup.ChainLink, error) {
 	return catchup.ChainLink{Slot: record.Checkpoint.Slot, Blocks: record.Blocks, Certificate: record.Certificate}, err
 }
 
+// archivedHistory is the catchup.OperationFinder over a node's stores.
+type archivedHistory struct {
+	storedHistory
+	archive *archive.Store
+}
+
+var _ catchup.OperationFinder = archivedHistory{}
+
+func (h archivedHistory) FindOperation(key protocol.OperationKey) *protocol.Operation {
+	entry, isFound, err := h.state.FindEntry(key)
+	if !isFound || err != nil {
+		return nil
+	}
+	entries, err := h.archive.ReadEntries(entry.Position, entry.Position+1)
+	if err != nil {
+		return nil
+	}
+	return entries[0].Operation
+}
+
 func (n *node) runLiveServer(ctx context.Context) error { return n.runServer(ctx, n.requests.live) }
 
 func (n *node) runHistoryServer(ctx context.Context) error {
@@ -57,7 +78,7 @@ func (n *node) runHistoryServer(ctx context.Context) error {
 
 // runServer responds to peers' requests from disk, on its own goroutine so that votes never wait for it.
 func (n *node) runServer(ctx context.Context, requests <-chan peerRequest) error {
-	server := catchup.NewServer(storedHistory{n.blocks, n.state})
+	server := catchup.NewServer(archivedHistory{storedHistory{n.blocks, n.state}, n.archive.Store})
 	for {
 		select {
 		case <-ctx.Done():
