@@ -34,6 +34,17 @@ func (c *epochChain) addTransition(transition statestore.Transition, trusted *pr
 	return c.addEncodedTransition(encodeTransition(transition), trusted)
 }
 
+// VerifyTransitions returns the epoch to which transitions lead from genesis, if its signers certified each and it agrees with trusted.
+func VerifyTransitions(genesis *protocol.Genesis, transitions []statestore.Transition, trusted *protocol.ProvenEpochs) (*protocol.Epoch, error) {
+	chain := epochChain{network: protocol.NewNetwork(genesis)}
+	for _, transition := range transitions {
+		if err := chain.addTransition(transition, trusted); err != nil {
+			return nil, err
+		}
+	}
+	return chain.network.GetCurrentEpoch(), nil
+}
+
 // addEncodedTransition is addTransition for a peer's bytes.
 func (c *epochChain) addEncodedTransition(transition encodedTransition, trusted *protocol.ProvenEpochs) error {
 	certificate, number := transition.certificate, c.network.GetCurrentEpoch().Number

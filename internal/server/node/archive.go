@@ -38,13 +38,18 @@ func (n *node) connectArchive(peers protocol.PeerView, send func(protocol.Envelo
 	n.archive.Peers, n.archive.Send = peers, send
 }
 
-// confirmArchiveBeforePruning polls the keepers if a full disk makes the node prune before it runs. It uses a transport of its own,
-// which drops every other message, because the components that handle those would write to the disk.
+// confirmArchiveBeforePruning polls the keepers if a full disk makes the node prune before it runs.
 func (n *node) confirmArchiveBeforePruning() error {
 	if !n.KeepsOnlyArchiveShare || n.History.Retention == 0 || n.state.GetHead().Checkpoint.LedgerSize == 0 || !n.disk.IsSpaceCritical() {
 		return nil
 	}
 	n.Logger.Warn("the disk is nearly full: asking the archive's keepers which entries this node may delete")
+	return n.runArchiveExchange(n.archive.PollPeers)
+}
+
+// runArchiveExchange calls exchange while the archive has a transport of its own. That drops every other message, because the
+// components that handle those would write to the disk.
+func (n *node) runArchiveExchange(exchange func(context.Context)) error {
 	config := n.newTransportConfig()
 	config.Registerer, config.IsReplacedKey, config.HandleHandoff, config.HandleRemoved = prometheus.NewRegistry(), nil, nil, nil
 	config.Handle = func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
@@ -63,7 +68,7 @@ func (n *node) confirmArchiveBeforePruning() error {
 	group.Go(func() { err = peers.Run(ctx) })
 	group.Go(func() { _ = n.archive.RunServer(ctx) }) // The keepers' disks may be full too.
 	group.Go(func() {
-		n.archive.PollPeers(ctx)
+		exchange(ctx)
 		cancel()
 	})
 	select {

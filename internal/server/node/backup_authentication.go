@@ -5,6 +5,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
@@ -50,4 +51,20 @@ func (k *Keys) isBackupAuthentic(summary backup.Summary) bool {
 	groups := k.listBackupKeyGroups()
 	hasAuthority := slices.ContainsFunc(groups[0], func(signer protocol.Signer) bool { return summary.IsSignedBy([]protocol.Signer{signer}) })
 	return hasAuthority && slices.ContainsFunc(groups, summary.IsSignedBy)
+}
+
+// isSignedByReplacedPaymentKey is isBackupAuthentic for a backup, extracted to the data directory of config, whose payment key the
+// node has destroyed since. That key must be the one that the backup's certified epoch lists for the member.
+func isSignedByReplacedPaymentKey(config Config, summary backup.Summary) (isSigned bool) {
+	if !config.Keys.hasPaymentKey() || !slices.ContainsFunc(config.Keys.listBackupKeyGroups()[1:], summary.IsSignedBy) {
+		return false
+	}
+	config.ProvenEpochs = config.selectProvenEpochs()
+	// The verification of an unauthenticated backup reports any error.
+	err := useOfflineState(config, false, func(n *node) error {
+		epoch, err := snapshot.VerifyTransitions(config.Genesis, n.state.GetTransitions(), config.ProvenEpochs)
+		isSigned = err == nil && int(n.member) < len(epoch.Members) && slices.Contains(summary.SigningKeys, epoch.Members[n.member].Keys.Payment)
+		return err
+	})
+	return isSigned && err == nil
 }

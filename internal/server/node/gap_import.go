@@ -26,9 +26,17 @@ type GapImport struct {
 	DisputedRanges []statestore.Gap
 }
 
+// BackupAssumptions are the operator's statements about a backup that FillGaps cannot prove.
+type BackupAssumptions struct {
+	// IsUnaltered takes the pruned history of an unauthenticated backup for complete.
+	IsUnaltered bool
+	// IsOfSameLedger replaces ErrUnprovenBackup.
+	IsOfSameLedger bool
+}
+
 // FillGaps adds the member's entries in a backup to the gaps of the stopped node of config, and changes nothing else.
-// The pruned history of an unauthenticated backup counts only with isAssumedUnaltered, because nothing proves it complete.
-func FillGaps(ctx context.Context, config Config, archive io.Reader, isAssumedUnaltered bool) (result GapImport, err error) {
+func FillGaps(ctx context.Context, config Config, archive io.Reader, assumed BackupAssumptions) (result GapImport, err error) {
+	config.ProvenEpochs = config.selectProvenEpochs()
 	if _, err := os.Stat(filepath.Join(config.DataDirectory, stateDirectoryName)); err != nil {
 		return result, errors.Join(errors.New("the data directory has no ledger whose gaps a backup could fill"), err)
 	}
@@ -46,15 +54,25 @@ func FillGaps(ctx context.Context, config Config, archive io.Reader, isAssumedUn
 	if result.RestoreResult, err = extractArchive(ctx, sourceConfig, archive); err != nil {
 		return result, err
 	}
-	if isAssumedUnaltered {
+	if assumed.IsUnaltered {
 		if err := os.RemoveAll(filepath.Join(sourceConfig.DataDirectory, snapshotDirectoryName, snapshot.UnconfirmedFileName)); err != nil {
 			return result, err
 		}
 	}
-	err = useOfflineState(sourceConfig, false, func(source *statestore.Store) error {
+	err = useOfflineState(sourceConfig, false, func(restored *node) error {
+		source := restored.state
 		result.BackupLedgerSize = source.GetHead().Checkpoint.LedgerSize
+		if err := useOfflineState(config, true, func(n *node) error {
+			if len(n.state.GetCoverage().Gaps)+len(n.state.GetDisputedRanges()) == 0 {
+				return nil
+			}
+			return n.checkBackupIsPrefix(ctx, source)
+		}); err != nil && (!errors.Is(err, ErrUnprovenBackup) || !assumed.IsOfSameLedger) {
+			return err
+		}
 		for {
-			err := useOfflineState(config, true, func(target *statestore.Store) error {
+			err := useOfflineState(config, true, func(n *node) error {
+				target := n.state
 				previousCount := target.GetCoverage().CountGapEntries()
 				err := target.FillGapsFrom(ctx, source)
 				result.FilledEntryCount += previousCount - target.GetCoverage().CountGapEntries()
@@ -69,9 +87,9 @@ func FillGaps(ctx context.Context, config Config, archive io.Reader, isAssumedUn
 	return result, err
 }
 
-// useOfflineState passes the state store of the locked data directory of config to use. With installsSnapshot it first
+// useOfflineState passes a node with the stores of the locked data directory of config to use. With installsSnapshot it first
 // installs a downloaded snapshot as a start does, which adds a gap.
-func useOfflineState(config Config, installsSnapshot bool, use func(*statestore.Store) error) error {
+func useOfflineState(config Config, installsSnapshot bool, use func(*node) error) error {
 	n := newOfflineNode(config)
 	_, err := migrateDirectory(n.Config)
 	err = errors.Join(err, n.findSelf())
@@ -87,9 +105,8 @@ func useOfflineState(config Config, installsSnapshot bool, use func(*statestore.
 	if err != nil {
 		return errors.Join(err, n.blocks.Close())
 	}
-	state, err := statestore.Open(n.newOfflineStateConfig())
-	if err == nil {
-		err = errors.Join(use(state), state.Close())
+	if n.state, err = statestore.Open(n.newOfflineStateConfig()); err == nil {
+		err = errors.Join(use(n), n.state.Close())
 	}
 	return errors.Join(err, n.blocks.Close())
 }

@@ -28,7 +28,7 @@ func TestBackupFillsTheGapOfASnapshotThatIsNotInstalledYet(t *testing.T) {
 	requireNoError(t, err)
 	config := c.downloadSnapshot(testPlainMember)
 
-	result, err := FillGaps(t.Context(), config, bytes.NewReader(content), false)
+	result, err := FillGaps(t.Context(), config, bytes.NewReader(content), BackupAssumptions{})
 	requireNoError(t, err)
 	require.Empty(t, result.RemainingGaps)
 	require.Positive(t, result.FilledEntryCount)

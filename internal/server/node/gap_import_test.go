@@ -33,11 +33,11 @@ func TestUnsignedPrunedBackupFillsAGapOnlyIfAssumedUnaltered(t *testing.T) {
 	_, err = Restore(t.Context(), config, bytes.NewReader(unsigned)) // Its pruned history becomes a gap.
 	requireNoError(t, err)
 
-	result, err := FillGaps(t.Context(), config, bytes.NewReader(unsigned), false)
+	result, err := FillGaps(t.Context(), config, bytes.NewReader(unsigned), BackupAssumptions{})
 	requireNoError(t, err)
 	require.NotEmpty(t, result.RemainingGaps)
 	require.Zero(t, result.FilledEntryCount)
-	result, err = FillGaps(t.Context(), config, bytes.NewReader(unsigned), true)
+	result, err = FillGaps(t.Context(), config, bytes.NewReader(unsigned), BackupAssumptions{IsUnaltered: true})
 	requireNoError(t, err)
 	require.Empty(t, result.RemainingGaps)
 	require.Positive(t, result.FilledEntryCount)

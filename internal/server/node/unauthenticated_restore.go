@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
@@ -30,7 +31,7 @@ type Quarantine struct {
 // newOfflineNode returns a node that can open the stores of config, and runs nothing.
 func newOfflineNode(config Config) *node {
 	config.Logger = slog.New(slog.DiscardHandler)
-	return &node{Config: config, network: protocol.NewNetwork(config.Genesis), fileSystem: backup.NewFileSystem(vfs.Default)}
+	return &node{Config: config, network: protocol.NewNetwork(config.Genesis), fileSystem: backup.NewFileSystem(vfs.Default), registry: prometheus.NewRegistry()}
 }
 
 // verifyRestoredLedger checks the ledger of an unauthenticated backup, rebuilds the indexes that a node can, and

@@ -104,17 +104,21 @@ func newRestoreCommand() *cobra.Command {
 	}
 	configPath := addConfigFlag(command)
 	fillsGaps := command.Flags().Bool("fill-gaps", false, "keep the data directory, and only fill the gaps in the member's history from the backup")
-	isAssumedUnaltered := command.Flags().Bool("assume-unaltered", false, "with --fill-gaps, take the pruned history of a backup that this node's keys did not sign for complete")
+	var assumed node.BackupAssumptions
+	command.Flags().BoolVar(&assumed.IsOfSameLedger, "assume-same-ledger", false, "with --fill-gaps, take a backup although no reachable node can prove that the ledger contains its entries")
+	command.Flags().BoolVar(&assumed.IsUnaltered, "assume-unaltered", false, "with --fill-gaps, take the pruned history of a backup that this node's keys did not sign for complete")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if *isAssumedUnaltered && !*fillsGaps {
+		if assumed.IsUnaltered && !*fillsGaps {
 			return errors.New("--assume-unaltered requires --fill-gaps")
+		} else if assumed.IsOfSameLedger && !*fillsGaps {
+			return errors.New("--assume-same-ledger requires --fill-gaps")
 		}
 		nodeConfig, err := config.Load(*configPath, io.Discard)
 		if err != nil {
 			return err
 		}
 		if *fillsGaps {
-			return fillGaps(command, nodeConfig, arguments[0], *isAssumedUnaltered)
+			return fillGaps(command, nodeConfig, arguments[0], assumed)
 		}
 		var quarantine *node.Quarantine
 		summary, err := readBackupFile(command.Context(), arguments[0], func(archive io.Reader) (backup.Summary, error) {
@@ -135,13 +139,15 @@ func newRestoreCommand() *cobra.Command {
 	return command
 }
 
-func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string, isAssumedUnaltered bool) error {
+func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string, assumed node.BackupAssumptions) error {
 	var result node.GapImport
 	_, err := readBackupFile(command.Context(), backupPath, func(archive io.Reader) (_ backup.Summary, err error) {
-		result, err = node.FillGaps(command.Context(), nodeConfig, archive, isAssumedUnaltered)
+		result, err = node.FillGaps(command.Context(), nodeConfig, archive, assumed)
 		return result.Summary, err
 	})
-	if err != nil {
+	if errors.Is(err, node.ErrUnprovenBackup) {
+		return fmt.Errorf("%w; if the backup is not from a rehearsal, and the ledger has not been restored from backups since it was taken, add --assume-same-ledger", err)
+	} else if err != nil {
 		return err
 	}
 	for _, disputed := range result.DisputedRanges {
@@ -150,7 +156,7 @@ func fillGaps(command *cobra.Command, nodeConfig node.Config, backupPath string,
 	if count := len(result.RemainingGaps); count > 0 {
 		last := result.RemainingGaps[count-1]
 		cause := fmt.Sprintf("it ends at ledger size %d or has a gap there", result.BackupLedgerSize)
-		if result.Quarantine != nil && result.Quarantine.IsPruned && !isAssumedUnaltered {
+		if result.Quarantine != nil && result.Quarantine.IsPruned && !assumed.IsUnaltered {
 			cause += ", and without a signature of this node's keys its pruned history counts as one; if you know that the file is unaltered, add --assume-unaltered"
 		}
 		return fmt.Errorf("filled %d positions, but the backup lacks the end of the gap from position %d to %d: %s; the remaining gap count is %d, and the node can be started",
