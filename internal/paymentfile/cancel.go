@@ -101,7 +101,7 @@ func listUnfinishedIDs(ctx context.Context, reader attemptReader, data []byte, o
 	}
 	var list unfinishedIDs
 	for index := range rows {
-		if id := rows[index].getNextID(); id != "" { // No manifest shows whether another node holds a retry of a stated ID.
+		if id := rows[index].getNextID(); id != "" && !isDatedAhead(reader.network, id) { // No manifest shows whether another node holds a retry of a stated ID.
 			list.ids = append(list.ids, id)
 		}
 	}

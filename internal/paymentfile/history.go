@@ -96,7 +96,7 @@ func loadReference(ctx context.Context, reader attemptReader, reference string, 
 		return nil, err
 	}
 	if h.last != nil {
-		return h, h.loadRows(ctx, max(rowCount, h.last.rowCount))
+		return h, h.loadRows(ctx, max(rowCount, h.maxRowCount))
 	}
 	if err := h.loadReleasedRows(ctx); err != nil {
 		return nil, err

@@ -69,7 +69,7 @@ func checkInstructions(source *iso20022.Payment, ledgerName string) error {
 	switch definition := root.GetValue("AppHdr/MsgDefIdr"); {
 	case definition != "" && !strings.Contains(definition, messageType):
 		return iso20022.NewError("FF01", "AppHdr/MsgDefIdr is %.40q, expected a version of %s", definition, messageType)
-	case isCopy(source) && cmp.Or(root.GetValue("CdtTrfTxInf/PmtId/UETR"), root.GetValue("TxInf/RtrId"), root.GetValue("TxInf/CxlId")) == "":
+	case isCopy(source) && !iso20022.IsProvided(cmp.Or(root.GetValue("CdtTrfTxInf/PmtId/UETR"), root.GetValue("TxInf/RtrId"), root.GetValue("TxInf/CxlId"))):
 		return iso20022.NewError("CH21", "AppHdr/PssblDplct is set, but there is no UETR, RtrId or CxlId by which to find the original")
 	case isTrue(root, "GrpHdr/GrpRtr") || isTrue(root, "Assgnmt/OrgnlGrpInfAndCxl/GrpCxl"):
 		return iso20022.NewError("CH17", "GrpRtr or GrpCxl is true, but the ledger acts on single transfers; list each one in a TxInf")

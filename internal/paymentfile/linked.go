@@ -83,8 +83,11 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	var candidates []client.Operation
 	var memoErr, reasonErr error
 	transfer.Memo, memoErr = source.EncodeMemo()
-	returnID := cmp.Or(strings.TrimSpace(summary.InstructionID), strings.TrimSpace(p.Message.ID))
 	original, err := p.findOriginal(source, &candidates)
+	returnID, idErr := p.selectReturnID(payment, summary.InstructionID, candidates)
+	if idErr != nil {
+		return idErr
+	}
 	if earlier, earlierErr := p.findEarlierOriginal(payment, returnID, candidates, original); earlier != nil || earlierErr != nil {
 		original, err = earlier, earlierErr
 	}
@@ -98,7 +101,7 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	payment.link.lacksOriginalID = !isNamedByID(source.Transaction, original)
 	payment.link.mayMeanPendingOriginal = p.getKind() == protocol.KindRecall && payment.link.lacksOriginalID &&
 		findOriginalMessageID(source) == "" && p.hasSecondaryNode()
-	payment.link.lacksReturnID = p.getKind() == protocol.KindReturn && strings.TrimSpace(summary.InstructionID) == ""
+	payment.link.lacksReturnID = p.getKind() == protocol.KindReturn && !iso20022.IsProvided(summary.InstructionID)
 	payment.link.mayRepeatReturn = payment.link.lacksReturnID && original.ReturnedAmount != ""
 	payment.link.reason, reasonErr = findReason(source)
 	if err := cmp.Or(checkInstructions(source, p.network.Name), memoErr, reasonErr); err != nil {
@@ -115,6 +118,26 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 		return permanentError{iso20022.NewError("AM03", "RtrdIntrBkSttlmAmt is in %.10q, but the original is in %s", summary.Currency, original.Currency)}
 	}
 	return cmp.Or(p.setStatedMoney(transfer, summary), err, p.checkRoute(source, original.Debtor))
+}
+
+// selectReturnID returns the RtrId or CxlId statedID, or the message's ID if that is not provided. Releases up to 0.4.0 took
+// NOTPROVIDED for an ID, so a message that one of them has sent for one of candidates keeps it.
+func (p *parser) selectReturnID(payment *Payment, statedID string, candidates []client.Operation) (string, error) {
+	statedID, messageID := strings.TrimSpace(statedID), strings.TrimSpace(p.Message.ID)
+	if statedID == "" || iso20022.IsProvided(statedID) {
+		return cmp.Or(statedID, messageID), nil
+	}
+	ids := make([]string, len(candidates))
+	for index := range candidates {
+		ids[index] = p.deriveLinkedID(&candidates[index], statedID)
+	}
+	history, err := p.findAttempts(payment, ids)
+	for _, earlier := range history {
+		if earlier.last != nil && hasSameMessageID(payment.Transfer.Memo, earlier.last.Memo) {
+			return statedID, err
+		}
+	}
+	return messageID, err
 }
 
 // deriveLinkedID does not depend on the amount, so a changed return meets its earlier attempt.

@@ -43,7 +43,9 @@ type manifestLog struct {
 	firstPosition *uint64
 	// retryPosition is that of the last manifest with isRetry, or 0.
 	retryPosition uint64
-	nextID        string
+	// maxRowCount is that of all manifests. A row that a later one has dropped can still be paid under its retry ID.
+	maxRowCount int
+	nextID      string
 }
 
 // readManifests skips every entry that is no manifest, such as an expired or cancelled one.
@@ -66,6 +68,7 @@ func (l *manifestLog) addNote(note *client.Operation) bool {
 	if err != nil || !isNote || parsed.rowCount < 0 || parsed.rowCount > MaxPaymentCount {
 		return false
 	}
+	l.maxRowCount = max(l.maxRowCount, parsed.rowCount)
 	if l.last, l.firstPosition = &parsed, cmp.Or(l.firstPosition, note.Position); parsed.isRetry {
 		l.retryPosition = *note.Position
 	}

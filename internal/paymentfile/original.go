@@ -66,6 +66,7 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 	query := client.SearchQuery{Reference: reference, Debtor: p.findOriginalDebtor(source), Limit: candidatePageLength}
 	var matches []client.Operation
 	var lacksMemoKey bool
+	var otherAmountMatch *client.Operation // It is the result, which checkOriginal refuses, only if nothing else matches.
 	remainingPageCount := maxCandidateCount / candidatePageLength
 	for remainingPageCount > 0 {
 		page, err := p.readCandidates(query, candidates)
@@ -74,7 +75,16 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 		}
 		remainingPageCount--
 		lacksMemoKey = lacksMemoKey || page.LacksMemoKey
-		matches = omitReplacedAttempts(append(matches, slices.DeleteFunc(page.Transfers, func(candidate client.Operation) bool { return !p.isOriginal(source, &candidate) })...))
+		for _, candidate := range page.Transfers {
+			switch {
+			case !p.isOriginal(source, &candidate):
+			case isNamedByID(source.Transaction, &candidate) || findOtherAmount(source.Transaction, &candidate) == "":
+				matches = append(matches, candidate)
+			case candidate.Status == client.StatusFinal:
+				otherAmountMatch = cmp.Or(otherAmountMatch, &candidate)
+			}
+		}
+		matches = omitReplacedAttempts(matches)
 		// A debtor pays an ID once, so older pages, which may be in a gap, cannot change that result.
 		isDecided := query.Debtor != "" && len(matches) == 1 && matches[0].Status == client.StatusFinal && isNamedByID(source.Transaction, &matches[0])
 		if query.Cursor = page.NextCursor; query.Cursor == "" || len(matches) > 1 || isDecided {
@@ -99,7 +109,9 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 		}
 		return nil, iso20022.NewError("NOOR", "%.40q can identify more than one transfer; state OrgnlUETR or OrgnlClrSysRef, and OrgnlTxRef/DbtrAgt", reference)
 	case len(matches) == 0:
-		return nil, nil
+		return otherAmountMatch, nil
+	case p.network.FirstGenesisHash != "" && !isNamedByID(source.Transaction, &matches[0]):
+		return nil, iso20022.NewError("NOOR", "%.40q can also identify a transfer of a preceding ledger, where this transaction may have executed; state OrgnlUETR or OrgnlClrSysRef", reference)
 	case lacksMemoKey && !isNamedByID(source.Transaction, &matches[0]):
 		return nil, iso20022.NewError("NOOR", "this node lacks a memo key of its member, so %.40q can also identify a transfer that it cannot read; state OrgnlUETR or OrgnlClrSysRef", reference)
 	}
@@ -138,16 +150,24 @@ func (p *parser) checkOriginal(stated *iso20022.Element, original *client.Operat
 		return missingOriginalError{iso20022.NewError("NOOR", "transfer %s/%s is %s, expected final; a reserved transfer is released by its creditor's refusal",
 			original.Debtor, original.ID, original.Status)}
 	}
-	for _, path := range []string{"OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"} {
-		if amount := stated.FindChild(path); amount != nil && !amount.HasAmount(iso20022.Money{Amount: original.Amount, Currency: original.Currency}) {
-			description := original.Amount + " " + original.Currency
-			if p.options.OmitsEarlierContent {
-				description = "amount"
-			}
-			return iso20022.NewError("AM09", "%s %.40q or its currency differs from the %s of transfer %s", path, amount.Text, description, original.ID)
+	if path := findOtherAmount(stated, original); path != "" {
+		description := original.Amount + " " + original.Currency
+		if p.options.OmitsEarlierContent {
+			description = "amount"
 		}
+		return iso20022.NewError("AM09", "%s %.40q or its currency differs from the %s of transfer %s", path, stated.FindChild(path).Text, description, original.ID)
 	}
 	return nil
+}
+
+// findOtherAmount returns the path of an original amount in stated that differs from that of candidate, or "".
+func findOtherAmount(stated *iso20022.Element, candidate *client.Operation) string {
+	for _, path := range []string{"OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"} {
+		if amount := stated.FindChild(path); amount != nil && !amount.HasAmount(iso20022.Money{Amount: candidate.Amount, Currency: candidate.Currency}) {
+			return path
+		}
+	}
+	return ""
 }
 
 // isNamedByID reports whether the OrgnlUETR or the OrgnlClrSysRef in stated identifies candidate.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
@@ -74,6 +76,13 @@ func (p *Plan) refusePayment(index int, cause error) {
 	}
 }
 
+// isDatedAhead reports whether the node that returned network refuses id for its time.
+func isDatedAhead(network *client.Network, id string) bool {
+	parsed, _ := uuid.Parse(id) // The nil UUID has no time.
+	timeMs, isDated := protocol.GetIDTimeMs(parsed)
+	return isDated && network.ProtocolVersion >= protocol.Version4 && timeMs > network.Reference.Time.UnixMilli()+network.MaxLifetimeMs
+}
+
 // prepareRequest applies the checks that depend on the time. They do not apply to a payment that was
 // sent, so that a later run can report it.
 func (p *Plan) prepareRequest(index int) {
@@ -93,6 +102,8 @@ func (p *Plan) prepareRequest(index int) {
 	case p.file.Payments[index].link.mayMeanPendingOriginal:
 		p.refusePayment(index, iso20022.NewError("CH21", "a later payment with these identifiers can be pending at another node of %s; "+
 			"state OrgnlUETR, OrgnlClrSysRef or OrgnlMsgId", network.Member))
+	case isDatedAhead(network, id):
+		p.refusePayment(index, iso20022.NewError("DT01", "id %s is a UUID of version 7 with a time after %s; send the file later, or correct the clock that dated it", id, latest.Format(time.RFC3339)))
 	case p.file.Payments[index].zoneErr != nil:
 		p.refusePayment(index, p.file.Payments[index].zoneErr)
 	case start.instant.After(now) && !p.file.options.IgnoresSettlementDate:

@@ -108,5 +108,11 @@ func getAccountID(account *Element) string {
 // follows from the MsgId, so it does not identify the same return in another message.
 func LacksReturnID(memo string) bool {
 	payment, err := DecodeMemo(memo)
-	return err == nil && strings.HasPrefix(payment.Definition, TypeReturn) && payment.Transaction.GetValue("RtrId") == ""
+	return err == nil && strings.HasPrefix(payment.Definition, TypeReturn) && !IsProvided(payment.Transaction.GetValue("RtrId"))
+}
+
+// IsProvided reports whether identifier is neither empty nor the placeholder NotProvided.
+func IsProvided(identifier string) bool {
+	identifier = strings.TrimSpace(identifier)
+	return identifier != "" && !strings.EqualFold(identifier, NotProvided)
 }

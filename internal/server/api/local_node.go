@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
@@ -87,7 +88,7 @@ func (n *localNode) SearchTransfers(ctx context.Context, query client.SearchQuer
 	}
 	page, err := n.readSearchPage(ctx, query, cursor, scopeErr != nil)
 	if scopeErr != nil { // An EndToEndId can have the form of an ID.
-		page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return transfer.ID != id.String() })
+		page.Transfers = slices.DeleteFunc(page.Transfers, func(transfer client.Operation) bool { return !iso20022.IsUETROf(id.String(), transfer.ID) })
 	}
 	return page, n.convertError(err)
 }

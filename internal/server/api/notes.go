@@ -75,7 +75,9 @@ func (n *localNode) waitForEarlierEntries(ctx context.Context) error {
 		}
 	}
 	note, err := n.SubmitNote(ctx, client.NoteRequest{ID: protocol.NewDatedID().String()}, client.Options{Wait: true})
-	if note.Status != "" && (!note.Status.IsTerminal() || note.Position == nil) {
+	if client.HasCode(err, client.CodeKeyNotAuthorized) { // The node lacks the registered payment key.
+		return n.Node.WaitForNewCheckpoint(ctx)
+	} else if note.Status != "" && (!note.Status.IsTerminal() || note.Position == nil) {
 		return newBarrierTimeout()
 	}
 	return err

@@ -22,7 +22,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
-// referenceSchemeVersion must rise with every change to the result of listReferences.
+// referenceSchemeVersion must rise with every change to the result of listReferences that stored entries need.
 const referenceSchemeVersion = "5"
 
 // NewReferenceFactory returns the statestore.Config.NewReferences that searches need.

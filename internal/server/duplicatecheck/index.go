@@ -36,7 +36,7 @@ type Index struct {
 // protocol version 4 nothing marked the rows of files, so with mayPredateVersion4 every outgoing transfer has keys.
 func (x Index) ListKeys(entry ledger.Entry, isoMemo []byte, mayPredateVersion4 bool) []string {
 	operation := entry.Operation
-	if operation.Kind == protocol.KindReturn {
+	if operation.GetAttempt().Kind == protocol.KindReturn {
 		return x.listReturnKeys(entry, isoMemo)
 	}
 	transfer := x.getOwnTransfer(operation)
@@ -102,13 +102,16 @@ func (x Index) getOwnTransfer(operation *protocol.Operation) *protocol.Operation
 	return operation
 }
 
-func (x Index) listReturnKeys(entry ledger.Entry, isoMemo []byte) []string {
-	link, err := entry.Operation.DecodeLink()
-	if err != nil || entry.Outcome != protocol.OutcomeApplied {
+func (x Index) listReturnKeys(entry ledger.Entry, isoMemo []byte) (keys []string) {
+	attempt := entry.Operation.GetAttempt()
+	link, err := attempt.DecodeLink()
+	if err != nil {
 		return nil
+	} else if entry.Outcome == protocol.OutcomeApplied {
+		keys = append(keys, encodeReturnKey(returnKeyPrefix, link.Position))
 	}
-	keys := []string{encodeReturnKey(returnKeyPrefix, link.Position)}
-	if entry.Operation.Member == x.Self && lacksReturnID(entry.Operation, isoMemo) {
+	// An unpaid one leads to its retry, which need not be a pacs.004. Release 0.4.0 gave it no key, and no reindexing adds one.
+	if attempt.Member == x.Self && lacksReturnID(attempt, isoMemo) {
 		keys = append(keys, encodeReturnKey(derivedReturnKeyPrefix, link.Position))
 	}
 	return keys

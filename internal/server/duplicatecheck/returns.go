@@ -54,7 +54,9 @@ func (c *Check) sumHeldReturns(position uint64) (total uint64, _ error) {
 		if err != nil {
 			return 0, err
 		}
-		total += entry.Operation.Amount
+		if entry.Outcome == protocol.OutcomeApplied {
+			total += entry.Operation.Amount
+		}
 	}
 	return total, nil
 }
@@ -68,9 +70,16 @@ func (c *Check) findEqualReturn(operation *protocol.Operation, position uint64, 
 		if err != nil {
 			return nil, err
 		}
-		if earlier := entry.Operation; isDerived || (earlier.Amount == operation.Amount && lacksReturnID(earlier, c.OpenISOMemo(earlier))) {
-			_, hasOrigin := earlier.GetFingerprint()
-			return &Payment{Entry: entry, HasOrigin: hasOrigin}, nil
+		earlier := entry.Operation.GetAttempt()
+		if !isDerived && !lacksReturnID(earlier, c.OpenISOMemo(earlier)) {
+			continue
+		}
+		payment, err := c.followRetries(entry)
+		if err != nil {
+			return nil, err
+		} else if payment != nil && isReturnOf(payment.Operation, position) && (isDerived || payment.Operation.Amount == operation.Amount) {
+			_, payment.HasOrigin = earlier.GetFingerprint()
+			return payment, nil
 		}
 	}
 	if !c.hasGapAfter(position) {
@@ -87,21 +96,21 @@ func (c *Check) hasGapAfter(position uint64) bool {
 	return slices.ContainsFunc(c.gaps, func(gap statestore.Gap) bool { return gap.EndPosition > position })
 }
 
-// iterateReturns yields applied returns of the transfer at position, latest first. They include all that have keyPrefix.
+// iterateReturns yields returns of the transfer at position, latest first. They include all that have keyPrefix.
 func (c *Check) iterateReturns(keyPrefix string, position uint64) iter.Seq2[ledger.Entry, error] {
 	return func(yield func(ledger.Entry, error) bool) {
 		for entry, err := range c.store.IterateCandidates(c.head, encodeReturnKey(keyPrefix, position)) {
-			if (err != nil || isReturnOf(entry, position)) && !yield(entry, err) {
+			if (err != nil || isReturnOf(entry.Operation.GetAttempt(), position)) && !yield(entry, err) {
 				return
 			}
 		}
 	}
 }
 
-func isReturnOf(entry ledger.Entry, position uint64) bool {
-	if entry.Operation.Kind != protocol.KindReturn || entry.Outcome != protocol.OutcomeApplied {
+func isReturnOf(operation *protocol.Operation, position uint64) bool {
+	if operation.Kind != protocol.KindReturn {
 		return false
 	}
-	link, err := entry.Operation.DecodeLink()
+	link, err := operation.DecodeLink()
 	return err == nil && link.Position == position
 }

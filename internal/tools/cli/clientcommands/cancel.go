@@ -32,6 +32,8 @@ func newCancelCommand(environment *environment) *cobra.Command {
 		if operation.Status == client.StatusFinal || operation.Status == client.StatusReserved {
 			return fmt.Errorf("%s %s executed before the cancellation, and is %s; `lindqvist transfer recall` asks for the return of a final transfer",
 				operation.Type, operation.ID, operation.Status)
+		} else if !operation.Status.IsTerminal() {
+			return fmt.Errorf("%s may still execute: its cancellation is stored, but is not final; repeat the command without --no-wait", operation.ID)
 		}
 		return nil
 	})

@@ -1,0 +1,73 @@
+package api_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func formatReturnMessage(messageID, returnID string) string {
+	return strings.Replace(apitest.FormatReturnMessage(apitest.FormatReturn(returnID, 1, "1")), "<MsgId>M1", "<MsgId>"+messageID, 1)
+}
+
+func TestReturnIDOfNotProvidedIsAbsent(t *testing.T) {
+	t.Parallel()
+	r := newLinkedMessageLedger(t)
+	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
+	for range 2 {
+		r.expectReport(r.creditor, formatReturnMessage("M1", "NOTPROVIDED"), "ACSC: ACSC/")
+	}
+	r.expectReport(r.creditor, formatReturnMessage("M2", "NOTPROVIDED"), client.CodeEqualPayment)
+	r.expectReport(r.creditor, formatReturnMessage("M1", "R1"), client.CodeEqualPayment)
+}
+
+func TestRetryOfAReturnWithoutAReturnIDRefusesAnEqualOne(t *testing.T) {
+	t.Parallel()
+	m := newReturningMember(t)
+	node, first := m.Nodes[0], newReturnWithoutReturnID(m.originalID, "999999")
+	require.NoError(t, m.submitReturn(0, first))
+	retry := newReturn(m.originalID, "1")
+	retry.ID = finalizeOperation(t, m.Ledger, node, first.ID).RetryID
+	m.payReturn(0, retry)
+	requireProblem(t, m.submitReturn(0, newReturn(m.originalID, "1")), http.StatusConflict, client.CodeEqualPayment)
+	m.payReturn(0, newReturn(m.originalID, "2"))
+}
+
+func TestOriginalAmountSelectsOneOfSeveralTransfers(t *testing.T) {
+	t.Parallel()
+	r := newLinkedMessageLedger(t)
+	formatReturn := func(amount string) string {
+		return formatReturnOf(`<OrgnlEndToEndId>E2E-1</OrgnlEndToEndId><OrgnlIntrBkSttlmAmt Ccy="USD">` + amount + `</OrgnlIntrBkSttlmAmt>`)
+	}
+	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
+	r.expectReport(r.debtor, formatEditedTransfer(2, "E2E-2", "E2E-1", "10.00", "20.00"), "ACSC: ACSC/")
+	r.expectReport(r.creditor, formatReturn("30"), "AM09")
+	r.expectReport(r.creditor, formatReturn("10"), "ACSC: ACSC/")
+	require.Equal(t, "1.00", must(r.creditor.GetTransfer(t.Context(), remitter, apitest.FormatUETR(1), client.Options{})).ReturnedAmount)
+}
+
+func TestMessageWithoutMemoAccessReturnsARetriedOriginal(t *testing.T) {
+	t.Parallel()
+	r := newLinkedMessageLedger(t)
+	r.expectReport(r.debtor, formatEditedTransfer(1, "10.00", "2000000"), "RJCT: RJCT/AM04")
+	must(r.debtor.SubmitMessage(t.Context(), []byte(formatTransferMessage(1)), client.MessageOptions{RetriesRejected: true}, client.Options{Wait: true}))
+	token := must(r.creditor.CreateToken(t.Context(), client.TokenRequest{Name: "gateway", Scopes: []client.Scope{client.ScopeRead, client.ScopeSubmit}}))
+	gateway := must(client.New(client.Config{Node: client.Endpoint{URL: r.Nodes[1].URL, Token: token.Secret}, MaxAttemptCount: 1}))
+	r.expectReport(gateway, formatReturnOf("<OrgnlUETR>"+apitest.FormatUETR(1)+"</OrgnlUETR>"), "ACSC: ACSC/")
+}
+
+func TestMessageGetsItsReportAfterARevocationOfThePaymentKey(t *testing.T) {
+	t.Parallel()
+	r := newLinkedMessageLedger(t)
+	message := formatEditedTransfer(1, "10.00", "2000000")
+	r.expectReport(r.debtor, message, "RJCT: RJCT/AM04")
+	r.CommitOperations(governance.Action{Type: governance.ActionRevokePaymentKey}.BuildOperation(0, uuid.New(), 0))
+	r.expectReport(r.debtor, message, "RJCT: RJCT/AM04")
+}
