@@ -8,6 +8,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
+// maxUTCOffset bounds how far ahead a client dates its IDs if it takes its local time for UTC. Before protocol version 4, such an ID
+// was paid. The limit refuses no new ID if the duplicate window is longer, since every node knows the IDs of that window.
+const maxUTCOffset = 14 * time.Hour
+
 // isDatedAfterGap reports whether execution would have refused the ID of entries throughout the history that the node lacks.
 // See journal/decisions/payments/dated-ids.md.
 func (c *idClassifier) isDatedAfterGap(entries *idEntries) bool {
@@ -18,7 +22,11 @@ func (c *idClassifier) isDatedAfterGap(entries *idEntries) bool {
 }
 
 func (c *idClassifier) getMinIDTimeMs(entries *idEntries) int64 {
-	return c.config.Network.GetSlotTimeMs(entries.FirstKnownSlot) + c.config.Network.Timing.MaxLifetimeMs
+	minTimeMs := c.config.Network.GetSlotTimeMs(entries.FirstKnownSlot) + c.config.Network.Timing.MaxLifetimeMs
+	if entries.IsMissingBeforeVersion4 {
+		return minTimeMs + maxUTCOffset.Milliseconds()
+	}
+	return minTimeMs
 }
 
 // checkForeignID returns the reason to refuse a new operation of another member whose ID may be in history that the node lacks.

@@ -40,6 +40,8 @@ func (d driver) EnqueuePeerEvent(event consensus.Event) {
 		switch message := received.Message.GetMessage().(type) {
 		case *submission.BatchMessage:
 			d.submissions.HandleBatches(received.From, message.Batches)
+			received.Message = protocol.AssumeVerified(d.dropRepeatedIDs(received.From, message))
+			event = received
 		case *catchup.BlockResponse:
 			d.state.ScreenBlock(message.Block)
 		case *catchup.CertifiedBlockResponse:

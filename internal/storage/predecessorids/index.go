@@ -89,14 +89,26 @@ func (i *Index) CheckID(member string, id protocol.OperationID) error {
 	}
 	timeMs, isDated := protocol.GetIDTimeMs(id)
 	for _, file := range i.members[member] {
-		if isDated && timeMs > file.LatestTimeMs {
+		isLater := isDated && timeMs > file.LatestTimeMs
+		if file.file == nil && !isLater {
+			return ErrUnverifiable
+		} else if file.file == nil {
 			continue
 		}
-		if file.file == nil {
-			return ErrUnverifiable
+		// Release 0.4.0 recorded an expiry marker under its own ID, which has no time. An expiry of protocol version 1 has
+		// no entry, but its retry has.
+		recordedIDs := []protocol.OperationID{protocol.OperationKey{ID: id}.ToggleExpiryMarker().ID}
+		if !isLater {
+			recordedIDs = []protocol.OperationID{id, recordedIDs[0], protocol.DeriveRetryID(id)}
 		}
-		if err := file.checkID(id); err != nil {
-			return err
+		for _, recordedID := range recordedIDs {
+			err := file.checkID(recordedID)
+			if used, isUsed := errors.AsType[*UsedError](err); isUsed {
+				used.ID = id
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

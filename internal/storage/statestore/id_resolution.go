@@ -52,11 +52,12 @@ func (s *idResolver) ResolveID(key protocol.OperationKey) (ledger.IDResolution, 
 	last := max(lastHeld, lastMarker, resolution.MissingEntry)
 	if uncovered != nil && last < protocol.NewPredecessor(uncovered.FirstPosition) {
 		resolution.Missing, resolution.FirstKnownPosition, resolution.FirstKnownSlot = uncovered, uncovered.FirstPosition, uncovered.FirstSlot
-		var firstMissingPosition uint64
+		var firstGap Gap
 		if isOwnMember && len(coverage.Gaps) > 0 {
-			firstMissingPosition = coverage.Gaps[0].FirstPosition
+			firstGap = coverage.Gaps[0]
 		}
-		resolution.IsMissingBeforeVersion4 = !s.IsVersion4Entry(firstMissingPosition)
+		// Execution ignores the time of an ID for one more lifetime after the activation.
+		resolution.IsMissingBeforeVersion4 = !s.IsVersion4Entry(firstGap.FirstPosition) || s.MayPredateVersion4(firstGap.FirstSlot)
 		resolution.HasUnknownOutcome = missingEntry != nil && missingEntry.EntryPosition == nil
 		if resolution.Entry.Operation != nil { // FindEntry has not checked that.
 			if resolution.HasUnknownOutcome, err = s.archive.hasUnknownOutcome(key); err != nil {

@@ -32,6 +32,10 @@ type Report struct {
 	AccountCount  int                       `json:"account_count"`
 	Supplies      []Supply                  `json:"supplies"`
 	Issuers       []Issuer                  `json:"issuers"`
+	// RepeatedIDs has the first of RepeatedIDCount entries that took effect under an ID which already had an outcome. The
+	// ledger's rules permit that after the duplicate window, so the audit passes, but no honest node causes it.
+	RepeatedIDs     []RepeatedID `json:"repeated_ids,omitzero"`
+	RepeatedIDCount uint64       `json:"repeated_id_count"`
 
 	receipt *receiptbuilder.Document // It certifies Checkpoint.
 }
@@ -110,6 +114,7 @@ func (a *auditor) verifyExport(ctx context.Context, balances io.Reader, export *
 	if err := a.duplicates.checkPartitions(); err != nil {
 		return nil, err
 	}
+	a.report.RepeatedIDs, a.report.RepeatedIDCount = a.duplicates.repeats.describeRepeats(a.replayer.head.Configuration), a.duplicates.repeats.count
 	a.report.Issuers = listIssuers(a.replayer.head)
 	if a.report.Supplies, err = a.supply.reconcileAccounts(accounts, a.replayer.head.Configuration.Currencies); err != nil {
 		return nil, err
@@ -152,7 +157,7 @@ func (a *auditor) readFrames(ctx context.Context, reader *frameReader, frames ch
 		}
 		for _, entry := range current.entries {
 			if a.supply.addEntry(entry); a.usedIDs != nil {
-				if err := a.usedIDs.AddID(entry.Operation.GetKey(), entry.Position); err != nil {
+				if err := a.usedIDs.AddID(getConsumedKey(entry.Operation), entry.Position); err != nil {
 					return err
 				}
 			}

@@ -60,7 +60,9 @@ func (e *paymentsExporter) addExport(ctx context.Context, export *io.SectionRead
 		return err
 	}
 	isIrrelevant := func(entry ledger.Entry) bool {
-		return entry.Operation.Member != self || entry.Operation.Kind != protocol.KindTransfer
+		// A marker or a cancellation stands for an attempt, whose content only the node may have.
+		kind := entry.Operation.Kind
+		return entry.Operation.Member != self || (kind != protocol.KindTransfer && kind != protocol.KindExpiryMarker && kind != protocol.KindCancellation)
 	}
 	for {
 		current, err := reader.readFrame()
@@ -85,7 +87,7 @@ func (e *paymentsExporter) addExport(ctx context.Context, export *io.SectionRead
 func (e *paymentsExporter) addTransfers(ctx context.Context, entries []ledger.Entry) error {
 	ids := make([]string, len(entries))
 	for index, entry := range entries {
-		ids[index] = entry.Operation.ID.String()
+		ids[index] = getConsumedKey(entry.Operation).ID.String()
 	}
 	known, err := e.node.LookUpKnownIDs(ctx, ids)
 	if err != nil {
@@ -95,12 +97,14 @@ func (e *paymentsExporter) addTransfers(ctx context.Context, entries []ledger.En
 		var transfer client.Operation
 		if knownIndex := slices.IndexFunc(known.Operations, func(operation client.Operation) bool { return operation.ID == ids[index] }); knownIndex >= 0 {
 			transfer = known.Operations[knownIndex]
-		} else if entry.Outcome.IsRejection() {
+		} else if entry.Outcome.IsRejection() || entry.Operation.Kind != protocol.KindTransfer {
 			continue
 		} else if transfer, err = e.node.GetTransfer(ctx, e.member, ids[index], client.Options{}); err != nil {
 			return fmt.Errorf("look up the transfer %s at position %d: %w", ids[index], entry.Position, err)
 		}
-		if transfer.MemoDigest != "" {
+		if transfer.Type != protocol.KindTransfer.String() {
+			continue
+		} else if transfer.MemoDigest != "" {
 			return fmt.Errorf("the token lacks the scope %q", client.ScopeReadMemos)
 		}
 		if e.result.TransferCount++; transfer.IsMemoUnreadable {

@@ -19,9 +19,9 @@ const (
 	// maxPartitionCount keeps the open files within common limits. Beyond it, partitions grow.
 	maxPartitionCount = 4096
 
-	// A record is a member index, an ID, a position, a slot, the window's first slot, a predecessor and flags.
+	// A record is a member index, an ID, a position, a slot, the window's first slot, a predecessor, an effect and flags.
 	keySizeBytes    = 2 + len(protocol.OperationID{})
-	recordSizeBytes = keySizeBytes + 4*8 + 1
+	recordSizeBytes = keySizeBytes + 4*8 + 2
 )
 
 // The flags of a record.
@@ -44,6 +44,8 @@ type duplicateChecker struct {
 	writers []*bufio.Writer
 	// markerSlots has the slot of each member's last marker, which the parent lacks if it is in the same chain block.
 	markerSlots [protocol.MaxMemberCount]protocol.Slot
+	// repeats is complete after checkPartitions.
+	repeats repeatFinder
 }
 
 func newDuplicateChecker(exportSizeBytes int64) (*duplicateChecker, error) {
@@ -104,7 +106,7 @@ func (c *duplicateChecker) addEntry(entry ledger.Entry, parent *ledger.Summary, 
 			flags |= flagTokenRevocation
 		}
 	}
-	_, err := writer.Write(append(record, flags))
+	_, err := writer.Write(append(record, getEffect(entry), flags))
 	return err
 }
 
@@ -113,8 +115,8 @@ type latestEntry struct {
 	flags byte
 }
 
-// checkRecord applies the ledger's duplicate rule to record, and adds it to latest.
-func checkRecord(record []byte, latest map[protocol.OperationKey]latestEntry) error {
+// checkRecord applies the ledger's duplicate rule to record, and adds it to latest and to c.repeats.
+func (c *duplicateChecker) checkRecord(record []byte, latest map[protocol.OperationKey]latestEntry) error {
 	readNumber := func(index int) uint64 { return binary.BigEndian.Uint64(record[keySizeBytes+8*index:]) }
 	position, slot, windowStart, predecessor := readNumber(0), protocol.Slot(readNumber(1)), protocol.Slot(readNumber(2)), protocol.Predecessor(readNumber(3))
 	key, flags := protocol.OperationKey{Member: protocol.MemberIndex(binary.BigEndian.Uint16(record)), ID: protocol.OperationID(record[2:])}, record[recordSizeBytes-1]
@@ -152,6 +154,7 @@ func checkRecord(record []byte, latest map[protocol.OperationKey]latestEntry) er
 	if !isAdmitted {
 		return fmt.Errorf("position %d: ID %s was already executed at position %d, within the duplicate window", position, key.ID, *previous.GetPosition())
 	}
+	c.repeats.addEntry(key, position, record[recordSizeBytes-2], flags&flagVersion4 != 0)
 	latest[key] = latestEntry{ledger.Consumption{Position: position, Slot: slot}, flags}
 	return nil
 }
@@ -161,6 +164,7 @@ func (c *duplicateChecker) checkPartitions() error {
 	record := make([]byte, recordSizeBytes)
 	for index, file := range c.files {
 		clear(latest)
+		c.repeats.outcomes = map[protocol.OperationKey]idOutcome{}
 		flushErr := c.writers[index].Flush()
 		if _, err := file.Seek(0, io.SeekStart); err != nil || flushErr != nil {
 			return errors.Join(flushErr, err)
@@ -171,7 +175,7 @@ func (c *duplicateChecker) checkPartitions() error {
 			} else if err != nil {
 				return err
 			}
-			if err := checkRecord(record, latest); err != nil {
+			if err := c.checkRecord(record, latest); err != nil {
 				return err
 			}
 		}

@@ -122,6 +122,16 @@ func describeAudit(report *audit.Report) []field {
 	for _, issuer := range report.Issuers {
 		fields = append(fields, field{"Issuer " + issuer.Currency, fmt.Sprintf("%s has %s outstanding", issuer.Member, issuer.Outstanding)})
 	}
+	if report.RepeatedIDCount > 0 {
+		fields[0] = field{"Audit", fmt.Sprintf("passed for ledger %s, but %d entries took effect under an ID that already had an outcome", report.Ledger, report.RepeatedIDCount)}
+	}
+	for _, repeat := range report.RepeatedIDs {
+		name := "Paid after its failure"
+		if repeat.IsPaidTwice {
+			name = "PAID TWICE"
+		}
+		fields = append(fields, field{name, fmt.Sprintf("%s/%s at position %d, after position %d", repeat.Member, repeat.ID, repeat.Position, repeat.EarlierPosition)})
+	}
 	return fields
 }
 

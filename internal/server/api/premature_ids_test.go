@@ -1,0 +1,37 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
+
+func TestTrustedDatedIDExcludesEveryTimeZone(t *testing.T) {
+	s := newVersion3Scenario(t)
+	paid := newScenarioTransfer(1, 500)
+	paid.ID, paid.Creditor = protocol.SetIDTime(paid.ID, s.GetTime().Add(14*time.Hour).UnixMilli()), archiveMember
+	s.StopNode(s.debtor)
+	require.Len(t, s.CommitOperations(paid), 1)
+	s.activateVersion4()
+	s.PassDuplicateWindow()
+	s.debtor.TrustsDatedIDs = true
+	s.StartFromSnapshot(s.debtor)
+	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
+}
+
+func TestIDThatWasPaidAheadOfItsTimeAfterTheActivationIsNotPaidAgain(t *testing.T) {
+	s := newVersion3Scenario(t)
+	paid := newScenarioTransfer(1, 500)
+	paid.ID, paid.Creditor = protocol.SetIDTime(paid.ID, s.GetTime().Add(20*time.Hour).UnixMilli()), archiveMember
+	s.activateVersion4()
+	s.CommitOperations(newScenarioTransfer(2, 1))
+	paid.ExpiresAtMs = s.GetTime().Add(5 * time.Minute).UnixMilli()
+	s.StopNode(s.debtor)
+	require.Len(t, s.CommitOperations(paid), 1)
+	s.PassDuplicateWindow()
+	s.StartFromSnapshot(s.debtor)
+	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
+}

@@ -1,0 +1,41 @@
+package duplicatecheck
+
+import (
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+)
+
+// MayRepeatID reports whether a replay of batch can give one of its IDs a second entry, because execution has forgotten
+// the first one by then, or whether store cannot rule that out. An honest node sends no such batch, so a producer
+// drops one that another member relays. See journal/bugs/faulty-node-pays-old-id-again.md.
+func MayRepeatID(network *protocol.Network, store *statestore.Store, batch *protocol.Batch) bool {
+	// Execution remembers each entry from minTimeMs on for as long as batch can get entries.
+	minTimeMs := ledger.GetLateDeadlineMs(network, batch.Reference) - network.Timing.DuplicateWindowMs
+	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool {
+		minTimeMs := max(minTimeMs, operation.ExpiresAtMs-network.Timing.DuplicateWindowMs)
+		// An ID that is dated after a time by the maximum lifetime has no entry before that time.
+		isUnusedBefore := func(timeMs int64) bool {
+			return ledger.IsDatedAhead(operation.ID, timeMs+network.Timing.MaxLifetimeMs-1)
+		}
+		kind := operation.Kind
+		if kind == protocol.KindGovernance || kind == protocol.KindExpiryMarker || kind.RevokesToken() || isUnusedBefore(minTimeMs) {
+			return false
+		}
+		resolution, err := store.ResolveID(operation.GetKey())
+		switch {
+		case err != nil, resolution.MissingEntry != protocol.NoPredecessor, resolution.MissingMarker != protocol.NoPredecessor:
+			return true
+		case resolution.Missing != nil && resolution.GetDecidingEntry().Operation == nil:
+			// A node without the history admits these kinds too, since a second entry of theirs moves no money.
+			isHarmless := kind.IsDecision() || kind == protocol.KindRecall || kind == protocol.KindRecallRefusal
+			return !isHarmless && !isUnusedBefore(network.GetSlotTimeMs(resolution.FirstKnownSlot))
+		}
+		// Before protocol version 4, an attempt can follow an expiry or a lack of funds.
+		deciding := resolution.GetDecidingEntry()
+		hasOutcome := deciding.Operation != nil && (resolution.IsConsumed() || resolution.IsPermanent)
+		return hasOutcome && network.GetSlotTimeMs(deciding.Slot) < minTimeMs
+	})
+}
