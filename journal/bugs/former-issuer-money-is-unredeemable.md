@@ -6,7 +6,7 @@ Found by an independent tester (a model), testing a cooperative's life cycle.
 
 **Cause.** An issuer may redeem its own outstanding amount and the supply that no member has outstanding. A former issuer's amount stays outstanding.
 
-**Open.** That is execution, which is frozen in version 4. Appointing the former issuer again lets it redeem, unless it has been removed. This was read from the code and the tester's notes, and not run again.
+**Open.** That is execution, which is frozen in version 4. Appointing the former issuer again lets it redeem, unless it has been removed. `TestKnownIssuesOfTheAPIStillShow` shows it.
 
 ## Rule for version 5
 

@@ -8,6 +8,7 @@ Found by an independent tester (a model), testing the known issues.
 
 **Open.** No fix in the node is safe. The attempt can never pay, but its ID is unused. If the node reported `rejected` or `expired` by itself, a repeat at the member's other node, or after a lost disk, would pay it under the next key, and so would its `retry_id`.
 The identity key must not end IDs: that was `identity-key-consumes-ids`. Registering a new payment key ends every such transfer.
+`TestKnownIssuesOfTheAPIStillShow` shows the bug.
 
 ## Rule for version 5
 

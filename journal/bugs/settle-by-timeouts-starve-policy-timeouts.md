@@ -7,6 +7,7 @@ Found by an independent tester (a model), testing what a faulty member can send.
 **Cause.** `listOverdueKeys` fills `MaxTimeoutsPerBlock` from the table of `settle_by` first.
 
 **Open.** The choice of timeouts is execution, which is frozen in version 4. An honest node could limit its own member's transfers with `settle_by`, but that refuses valid payments, and does not bind a faulty node.
+`TestKnownIssuesOfTheAPIStillShow` shows the bug.
 
 ## Rule for version 5
 

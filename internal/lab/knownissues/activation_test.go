@@ -18,6 +18,10 @@ import (
 var apiReproducers = map[string]func(*testing.T) bool{
 	"version-3-payment-survives-fence": isVersion3PaymentPaidAfterFence,
 	"version-3-transfer-resembles-row": isVersion3TransferRejectedAfterRow,
+
+	"pending-without-payment-key":               isTransferPendingWithoutPaymentKey,
+	"settle-by-timeouts-starve-policy-timeouts": isPolicyTimeoutStarvedBySettleBy,
+	"former-issuer-money-is-unredeemable":       isFormerIssuerMoneyUnredeemable,
 }
 
 func TestKnownIssuesOfTheAPIStillShow(t *testing.T) {
