@@ -29,7 +29,9 @@ type logQueue struct {
 	tasks          chan func()
 	output         io.Writer
 	droppedRecords prometheus.Counter
-	batch          [][]byte      // Owned by the queue's goroutine.
+	batch          [][]byte // Owned by the queue's goroutine.
+	lastNumber     uint64   // That of the last record of batch.
+	spill          logSpill
 	flushRequests  chan struct{} // Ends the wait for logWriteInterval.
 	syncResumeTime atomic.Pointer[time.Time]
 	// writeStartTime is nil between writes.
@@ -75,8 +77,11 @@ func startLogQueue(output io.Writer, maxRecordCount int, droppedRecords promethe
 
 func (q *logQueue) Write(record []byte) (int, error) {
 	record = bytes.Clone(record)
+	q.spill.mutex.Lock()
+	defer q.spill.mutex.Unlock()
+	number := q.spill.addRecordLocked(record)
 	select {
-	case q.tasks <- func() { q.batch = append(q.batch, record) }:
+	case q.tasks <- func() { q.batch, q.lastNumber = append(q.batch, record), number }:
 	default:
 		q.countDrops(1)
 	}
@@ -93,6 +98,8 @@ func (q *logQueue) writeBatch() {
 		q.countDrops(len(q.batch))
 	} else if count := q.unreportedDropCount.Swap(0); count > 0 {
 		slog.Warn("log records dropped", "record_count", count) // The metric does not outlast a restart.
+	} else {
+		q.spill.removeRecords(q.lastNumber)
 	}
 	q.batch = nil
 }
@@ -132,13 +139,16 @@ func (q *logQueue) flushRecords(timeout time.Duration) bool {
 	}
 }
 
-// syncRecords waits for the queued records, unless the output has recently been blocked or slow.
+// syncRecords waits for the queued records, unless the output has recently been blocked or slow. They are then in the spill file.
 func (q *logQueue) syncRecords() {
 	if resumeTime := q.syncResumeTime.Load(); (resumeTime != nil && time.Now().Before(*resumeTime)) || q.hasAccessLogBacklog() {
+		q.spill.storeRecords()
 		return
 	}
 	startTime := time.Now()
-	q.flushRecords(logSyncTimeout)
+	if !q.flushRecords(logSyncTimeout) || q.unreportedDropCount.Load() > 0 {
+		q.spill.storeRecords()
+	}
 	duration := time.Since(startTime)
 	if duration < minSlowSyncDuration {
 		return

@@ -46,6 +46,9 @@ func NewNodeCommand(prepare func(command *cobra.Command, configPath string, conf
 		nodeConfig.Collectors = append(nodeConfig.Collectors, logs.droppedRecords)
 		nodeConfig.AccessLogger = newAccessLogger(command.Context(), nodeConfig.Logger, accessLogs)
 		nodeConfig.SyncLog = logs.syncRecords
+		if err := logs.openSpill(filepath.Join(nodeConfig.DataDirectory, logSpillFileName), nodeConfig.Logger); err != nil {
+			return err
+		}
 		slog.SetDefault(nodeConfig.Logger) // Libraries log through the default logger.
 		if os.Getenv("GOMEMLIMIT") == "" && os.Getenv("GOGC") == "" {
 			machineBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
