@@ -40,7 +40,12 @@ func (m *Machine) cancelCutOffRecords() {
 	}
 	// The order of the effects must not depend on that of the map.
 	slices.SortFunc(cutOff, func(a, b *record) int { return bytes.Compare(a.operation.ID[:], b.operation.ID[:]) })
-	for _, pending := range cutOff {
+	m.cancelRecords(cutOff)
+}
+
+// cancelRecords replaces the attempt of each of records by its cancellation.
+func (m *Machine) cancelRecords(records []*record) {
+	for _, pending := range records {
 		cancellation := buildCancellation(pending.operation, pending.operation.ExpiresAtMs)
 		m.table.addRecord(&record{operation: cancellation, group: pending.group})
 		m.effects.Items = append(m.effects.Items, Item{operation: cancellation})

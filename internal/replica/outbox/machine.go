@@ -71,6 +71,10 @@ type Settings struct {
 	GetTime func() time.Time
 	// IsReady reports whether the node has caught up and finality advances. It must not call the machine.
 	IsReady func() bool
+	// IsCredentialRevoked and IsBatchOutdated, unless nil, select restored attempts that must expire unsent. They are called
+	// once the node is current, and must not call the machine.
+	IsCredentialRevoked func(protocol.Credential) bool
+	IsBatchOutdated     func(*protocol.Batch) bool
 }
 
 // Config connects the machines to a driver.

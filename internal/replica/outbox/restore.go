@@ -23,6 +23,8 @@ type restoredLog struct {
 	isReady       bool
 	currentHeight uint64
 	nextCheckTime time.Time
+	// wasVersion3 is set if the ledger preceded protocol version 4 at the start.
+	wasVersion3 bool
 	// decisions are the rows of request that may still have to overtake its payments.
 	decisions []*record
 }
@@ -31,7 +33,7 @@ func (r *restoredLog) isHeld() bool { return r.request != nil }
 
 // restoreRecords adds a record for every logged attempt that is not terminal.
 func (m *Machine) restoreRecords(scanLog LogScanner) error {
-	m.restored.request = &orderedRequest{}
+	m.restored.request, m.restored.wasVersion3 = &orderedRequest{}, !m.final.Configuration.IsVersion4()
 	err := scanLog(func(segment uint32, payload []byte) error {
 		items, err := decodeLogRecord(payload)
 		if err != nil {
@@ -115,6 +117,7 @@ func (m *Machine) releaseRestoredIfCurrent() {
 		return
 	}
 	request, unordered := held.request, held.unordered
+	m.endRevokedRows(request, held.wasVersion3)
 	*held = restoredLog{decisions: slices.DeleteFunc(slices.Clone(request.rows), func(row *record) bool { return !row.operation.Kind.IsDecision() })}
 	m.cancelCutOffRecords()
 	// The log does not say which of the member's batches a request follows or repeats, so its rows follow all of them.
@@ -135,6 +138,7 @@ func (m *Machine) sendUnordered(records []*record) (ownSigned []*record) {
 			if pending.operation.Kind.RevokesToken() { // Any other has been replaced since, and has its own item.
 				m.effects.Items = append(m.effects.Items, Item{operation: pending.operation})
 			}
+		case !isSent[batch] && m.config.IsBatchOutdated != nil && m.config.IsBatchOutdated(batch):
 		default:
 			if !isSent[batch] {
 				m.effects.Items, isSent[batch] = append(m.effects.Items, Item{batch: batch}), true

@@ -33,6 +33,7 @@ type Handler struct {
 	// backgroundTasks run until their context ends.
 	backgroundTasks  []func(context.Context)
 	checkIsAvailable func() error
+	queries          *queryService
 }
 
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -87,7 +88,7 @@ func NewHandler(config Config) *Handler {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
 	backgroundTasks := []func(context.Context){server.republishRevocations, server.charges.countUntilCanceled}
-	return &Handler{mux, server.httpServer, &server.drain, server.submissionLog, backgroundTasks, server.checkIsAvailable}
+	return &Handler{mux, server.httpServer, &server.drain, server.submissionLog, backgroundTasks, server.checkIsAvailable, &server.queryService}
 }
 
 func (s *server) newRouteHandler(route route) http.HandlerFunc {

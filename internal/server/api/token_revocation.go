@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
@@ -68,4 +70,15 @@ func (s *queryService) applyLedgerRevocations() error {
 		}
 	}
 	return nil
+}
+
+// IsCredentialRevoked reports whether this node or its final ledger has revoked a token with credential, which has no NodeData.
+func (h *Handler) IsCredentialRevoked(credential protocol.Credential) bool {
+	return slices.ContainsFunc(h.queries.Tokens.ListTokens(), func(token *tokenstore.Token) bool {
+		if token.GetCredential() != credential {
+			return false
+		}
+		_ = h.queries.applyLedgerRevocation(token) // A failed write leaves the token revoked, and a failed read proves nothing.
+		return token.IsRevoked()
+	})
 }

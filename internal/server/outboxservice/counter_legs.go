@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 )
 
 // SignCounterLeg returns leg with the key and signature by which the node's member, the creditor of
@@ -70,7 +71,7 @@ func (s *Service) recordOffer(exchange *protocol.Operation, requestID protocol.H
 	blockedSignal, result := s.expiries.exchangeWrites.GetBlockedSignal(), make(chan error, 1)
 	go func() {
 		defer releaseLocks()
-		result <- s.stopOnStoreError(s.expiries.storeExchange(exchange, requestID))
+		result <- s.stopOnStoreError(s.storeOffer(exchange, requestID))
 	}()
 	select {
 	case err := <-result:
@@ -126,9 +127,17 @@ func (e *expiryStore) hasOfferRequest(requestID protocol.Hash) (bool, error) {
 func (e *expiryStore) storeExchange(exchange *protocol.Operation, requestID protocol.Hash) error {
 	batch := e.database.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(batch.Set(getExchangeKey(exchange), exchange.AppendTo(nil), nil), batch.Set(getOfferRequestKey(requestID), nil, nil)); err != nil {
+	if err := addExchange(batch, exchange, requestID); err != nil {
 		return e.describeError(err)
 	}
+	return e.commitExchanges(batch)
+}
+
+func addExchange(batch *pebbledb.Batch, exchange *protocol.Operation, requestID protocol.Hash) error {
+	return errors.Join(batch.Set(getExchangeKey(exchange), exchange.AppendTo(nil), nil), batch.Set(getOfferRequestKey(requestID), nil, nil))
+}
+
+func (e *expiryStore) commitExchanges(batch *pebbledb.Batch) error {
 	return e.describeError(e.exchangeWrites.RunWrite(e.directory, func() error { return batch.Commit(pebble.Sync) }))
 }
 

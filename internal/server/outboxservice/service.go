@@ -69,6 +69,9 @@ type Config struct {
 	Directory string
 	FS        vfs.FS
 	Store     Store
+	// OfferCopyDirectory, unless empty, is in OfferCopyFS and on another volume than Directory. The first offer creates it.
+	OfferCopyDirectory string
+	OfferCopyFS        vfs.FS
 	// ExternalSigners are payment keys besides those of PaymentSigner, which may be nil.
 	ExternalSigners []protocol.ExternalSigner
 	// IsInitialized states that an absent or empty Directory is that of a new node, and was not lost.
@@ -95,6 +98,7 @@ type Service struct {
 
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
+	offerCopies      offerCopies
 	receivedMessages chan []receivedMessage // Like routerItems.
 
 	router        *outbox.Router // Owned by runRouter.
@@ -164,7 +168,7 @@ func Open(config Config) (*Service, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("restore the outbox from %s: %w", logDirectory, err), s.closeFiles())
 	}
-	if err := s.restoreAnnouncements(); err != nil {
+	if err := errors.Join(s.restoreAnnouncements(), s.recoverOffers()); err != nil {
 		return nil, errors.Join(err, s.closeFiles())
 	}
 	if count := s.machine.CountPending(); count > 0 {
@@ -212,7 +216,7 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) closeFiles() error {
 	s.closeMutex.Lock()
 	defer s.closeMutex.Unlock()
-	return errors.Join(s.log.Close(), s.expiries.closeDatabase())
+	return errors.Join(s.log.Close(), s.offerCopies.closeLog(), s.expiries.closeDatabase())
 }
 
 func (s *Service) stopService(err error) { s.runStep(func() { s.machine.Stop(err) }) }
