@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -175,6 +176,8 @@ type request struct {
 	coalescer     *coalescer    // Nil unless the request may be merged with others.
 	waitTimeout   time.Duration // How long the node may hold the response.
 	isInDoubt     *bool         // Nil unless the request is a submission. See Problem.IsInDoubt.
+	// maxPrefixBytes, unless 0, is the size after which the rest of the response is not read.
+	maxPrefixBytes int64
 
 	// endpoints, unless nil, continues the iteration of the call's earlier requests.
 	endpoints *endpointSelector
@@ -186,8 +189,14 @@ type request struct {
 type verifier[T any] func(ctx context.Context, endpoint Endpoint, response *T) error
 
 // fetchResponse sends a request with retries. Without verify, it fails over only to trusted nodes.
-func fetchResponse[T any](ctx context.Context, c *Client, request request, decode func([]byte) (T, error), verify verifier[T]) (T, error) {
+func fetchResponse[T any](ctx context.Context, c *Client, request request, decode func([]byte) (T, error), verify verifier[T]) (_ T, callErr error) {
 	var none T
+	var undatedErr error
+	defer func() {
+		if callErr != nil && undatedErr != nil {
+			callErr = fmt.Errorf("%w; %w", callErr, undatedErr)
+		}
+	}()
 	selector := request.endpoints
 	if selector == nil {
 		selector = c.newEndpointSelector(request.allowFailover && (verify != nil || c.trustsFailoverNodes))
@@ -213,6 +222,10 @@ func fetchResponse[T any](ctx context.Context, c *Client, request request, decod
 			return c.fetchOnce(ctx, endpoint, request, responseTimeout)
 		})
 		switch {
+		case errors.Is(err, ErrUndatedID): // Nothing was sent, and no other failover node may take the request either.
+			undatedErr, selector.index, selector.canFailOver = err, 0, false
+			failureCount--
+			continue
 		case err == nil && c.isTrusted(index):
 			c.refreshTrustRoot(ctx)
 			var response T
@@ -300,7 +313,8 @@ func (c *Client) fetchOnce(ctx context.Context, endpoint Endpoint, request reque
 	}
 	defer response.Body.Close()
 	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxPreallocatedSizeBytes)+bytes.MinRead))
-	if _, err := body.ReadFrom(notifyingReader{http.MaxBytesReader(nil, response.Body, maxResponseSizeBytes), restartTimer}); err != nil {
+	source := io.LimitReader(http.MaxBytesReader(nil, response.Body, maxResponseSizeBytes), cmp.Or(request.maxPrefixBytes, math.MaxInt64))
+	if _, err := body.ReadFrom(notifyingReader{source, restartTimer}); err != nil {
 		return nil, fmt.Errorf("read the response of %s%s: %w", endpoint.URL, request.path, err)
 	}
 	return body.Bytes(), nil

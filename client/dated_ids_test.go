@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,4 +29,15 @@ func TestFailoverNodeGetsNoIDThatItCouldPayAgain(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrUndatedID)
 		require.Equal(t, client.StatusFinal, must(f.newClient(f.Nodes[0].Endpoint, failoverNode).SubmitBatch(f.ctx, batch, wait))[1].Status)
 	}
+}
+
+func TestUndatedBatchReachesTheOwnNodeBesideManyFailoverNodes(t *testing.T) {
+	f := newFailoverFixture(t)
+	signer := must(client.NewSigner(must(f.Nodes[0].Client.GetNetwork(f.ctx)), "member-000", getPaymentKey(0)))
+	ownNode := startNodeWithRoutes(t, f.Nodes[0], map[string]http.HandlerFunc{"/v1/transfers/": abortRequest, "/readyz": abortRequest})
+	node := must(client.New(client.Config{Node: ownNode, FailoverNodes: slices.Repeat([]client.Endpoint{f.Nodes[2].Endpoint}, 8), Genesis: must(f.Nodes[0].Client.GetGenesis(f.ctx))}))
+	must(node.GetTransfer(f.ctx, "member-000", f.paid.ID, wait)) // The client now takes its own node to be down.
+	transfer := newTransfer("")
+	transfer.ID = uuid.NewString()
+	require.Equal(t, client.StatusFinal, must(node.SubmitBatch(f.ctx, must(signer.SignTransfers(transfer))[0], wait))[0].Status)
 }

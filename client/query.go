@@ -115,17 +115,6 @@ func (c *Client) ReadLedger(ctx context.Context, query LedgerQuery) (LedgerPage,
 	return fetchJSON[LedgerPage](ctx, c, request{path: "/v1/ledger", query: values, allowFailover: true})
 }
 
-// ReadBinaryLedger returns up to limit final entries from position from on, in the encoding of an
-// export (docs/reference/file-formats.md). It costs the node a fraction of ReadLedger.
-func (c *Client) ReadBinaryLedger(ctx context.Context, from uint64, limit int) ([]byte, error) {
-	return c.fetchBody(ctx, newLedgerRequest(from, limit, "binary"))
-}
-
-func newLedgerRequest(from uint64, limit int, format string) request {
-	values := url.Values{"from": {strconv.FormatUint(from, 10)}, "limit": {strconv.Itoa(limit)}, "format": {format}}
-	return request{path: "/v1/ledger", query: values, allowFailover: true}
-}
-
 // StatementQuery selects entries of an account of the node's member.
 type StatementQuery struct {
 	Member, Account string

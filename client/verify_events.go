@@ -174,25 +174,23 @@ func (v *eventVerifier) fetchCursorPrefix(ctx context.Context) (*compact.Range, 
 }
 
 func (v *eventVerifier) appendSkippedPage(ctx context.Context, member protocol.MemberIndex, entryCount int) error {
-	body, err := v.client.fetchOnce(ctx, v.endpoint, newLedgerRequest(v.prefix.End(), entryCount, "binary"), v.client.requestTimeout)
+	body, err := v.client.fetchOnce(ctx, v.endpoint, newLedgerPrefixRequest(v.prefix.End(), entryCount), v.client.requestTimeout)
 	if err != nil {
 		return err
 	}
-	operations, outcomes := make([]protocol.Operation, entryCount), make([]protocol.Outcome, entryCount)
-	slots := make([]protocol.Slot, entryCount)
-	_, err = codec.Decode(body, func(reader *codec.Reader) (_ struct{}) {
-		for index := range operations {
-			slots[index] = protocol.ReadSlot(reader)
-			outcomes[index], operations[index] = protocol.Outcome(reader.ReadUint("outcome")), protocol.ReadOperation(reader)
+	entries, err := codec.Decode(trimCutEntry(body), func(reader *codec.Reader) (entries []binaryEntry) {
+		for len(entries) == 0 || (reader.HasMore() && len(entries) < entryCount) {
+			entries = append(entries, readBinaryEntry(reader))
 		}
-		return
+		return entries
 	})
-	for index := 0; err == nil && index < entryCount; index++ {
-		if memberevent.IsEvent(ledger.Entry{Operation: &operations[index], Outcome: outcomes[index]}, member) {
+	for index := 0; err == nil && index < len(entries); index++ {
+		entry := &entries[index]
+		if memberevent.IsEvent(ledger.Entry{Operation: &entry.operation, Outcome: entry.outcome}, member) {
 			v.scannedPosition = 0
 			return fmt.Errorf("the stream omitted the event at position %d", v.prefix.End())
 		}
-		err = v.appendLeaf(&operations[index], outcomes[index], slots[index])
+		err = v.appendLeaf(&entry.operation, entry.outcome, entry.slot)
 	}
 	return err
 }

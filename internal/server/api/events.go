@@ -83,9 +83,9 @@ func (s *queryService) newEventStream(request *http.Request) (*eventStream, erro
 	return stream, err
 }
 
-// checkNextMemo returns the error that would end the stream at its first event, whose memo is in a gap.
+// checkNextMemo returns the error that would end the stream at its first event, whose memo is in a gap or needs a missing key.
 func (e *eventStream) checkNextMemo() error {
-	if e.omitMemos || e.member != e.Self || e.Store.CountGaps() == 0 {
+	if e.omitMemos || e.member != e.Self || (e.Store.CountGaps() == 0 && !e.Keyring.LacksNewestKey()) {
 		return nil
 	}
 	entries, err := e.Store.ReadMemberEntries(e.cursor.Position, 1)
@@ -277,14 +277,17 @@ func (e *eventStream) appendFinalChunk(ledgerSize uint64) error {
 		return err
 	}
 	ledgerSize = min(ledgerSize, coveredEnd)
-	readEntries := e.Store.ReadEntries
+	readEntries := e.Store.ReadEntryPrefix
 	if e.member == e.Self {
-		readEntries = e.Store.ReadMemberEntries
+		readEntries = e.Store.ReadMemberEntryPrefix
 	}
 	limit := cmp.Or(e.readLimit, readChunkSize)
 	entries, err := readEntries(e.cursor.Position, limit)
 	if err != nil {
 		return err
+	}
+	if statestore.IsPrefixCut(entries) {
+		limit = len(entries)
 	}
 	entries = slices.DeleteFunc(entries, func(entry ledger.Entry) bool { return entry.Position >= ledgerSize })
 	appendEntries := e.appendEntries

@@ -75,18 +75,20 @@ func (s *queryService) readLedger(writer http.ResponseWriter, request *http.Requ
 // it holds at most one page of the archive. An error after the first write goes to stream instead of the caller.
 func (s *queryService) streamEntries(ctx context.Context, stream *responseStream, from, end uint64, appendEntry func(ledger.Entry) error) error {
 	var archived []ledger.Entry
+	readLimit := uint64(readChunkSize) // It follows the number of entries that fit in a step, because the others would be read again.
 	for position := from; position < end && stream.err == nil; {
 		isFirstStep, isPruned := position == from, false
 		runStep := func() (err error) {
-			entries := archived
+			entries, firstPosition := archived, position
 			if len(entries) == 0 {
-				entries, err = s.Store.ReadEntries(position, int(min(end-position, readChunkSize)))
+				entries, err = s.Store.ReadEntryPrefix(position, int(min(end-position, readLimit)))
 				isPruned = statestore.IsPruned(err)
 			}
 			for index := 0; index < len(entries) && stream.Len() < stepSizeBytes && err == nil; index++ {
 				err = appendEntry(entries[index])
 				position, archived = position+1, archived[min(1, len(archived)):]
 			}
+			readLimit = min(2*(position-firstPosition)+1, readChunkSize)
 			return err
 		}
 		err := s.historyWorkers.RunStep(ctx, runStep)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -90,7 +91,29 @@ func (s *ledgerReader) ReadEntries(from uint64, limit int) ([]ledger.Entry, erro
 	return s.readEntries(s.GetHead(), from, limit)
 }
 
+// maxPrefixPayloadBytes bounds the memory of a read, apart from one chain block. Any member can give its entries payloads of 256 KiB.
+const maxPrefixPayloadBytes = 4 << 20
+
+// ReadEntryPrefix is ReadEntries, except that it may return fewer entries, for which IsPrefixCut then holds.
+func (s *ledgerReader) ReadEntryPrefix(from uint64, limit int) ([]ledger.Entry, error) {
+	return s.readEntryPrefix(s.GetHead(), from, limit, maxPrefixPayloadBytes)
+}
+
+// IsPrefixCut reports whether a read may have ended after entries because of their size.
+func IsPrefixCut(entries []ledger.Entry) bool { return sumPayloadBytes(entries) >= maxPrefixPayloadBytes }
+
+func sumPayloadBytes(entries []ledger.Entry) (sizeBytes int) {
+	for index := range entries {
+		sizeBytes += len(entries[index].Operation.Payload)
+	}
+	return sizeBytes
+}
+
 func (s *ledgerReader) readEntries(head Head, from uint64, limit int) ([]ledger.Entry, error) {
+	return s.readEntryPrefix(head, from, limit, math.MaxInt)
+}
+
+func (s *ledgerReader) readEntryPrefix(head Head, from uint64, limit, maxPayloadBytes int) ([]ledger.Entry, error) {
 	if from >= head.Checkpoint.LedgerSize || limit <= 0 {
 		return nil, nil
 	}
@@ -100,13 +123,13 @@ func (s *ledgerReader) readEntries(head Head, from uint64, limit int) ([]ledger.
 		if from < coverage.FirstPosition {
 			return nil, coverage.newErrorAt(from)
 		}
-		return s.readEntryRange(coverage.BaseHeight, head, from, end)
+		return s.readEntryRange(coverage.BaseHeight, head, from, end, maxPayloadBytes)
 	})
 }
 
-func (s *ledgerReader) readEntryRange(baseHeight uint64, head Head, from, end uint64) ([]ledger.Entry, error) {
+func (s *ledgerReader) readEntryRange(baseHeight uint64, head Head, from, end uint64, maxPayloadBytes int) ([]ledger.Entry, error) {
 	entries := make([]ledger.Entry, 0, end-from)
-	for height, position := baseHeight, from; position < end; position = from + uint64(len(entries)) {
+	for height, position := baseHeight, from; position < end && maxPayloadBytes > 0; position = from + uint64(len(entries)) {
 		var err error
 		if height, err = s.searchHeights(height+1, head.Height, func(entry heightEntry) bool { return entry.ledgerSize > position }); err != nil {
 			return nil, err
@@ -118,6 +141,7 @@ func (s *ledgerReader) readEntryRange(baseHeight uint64, head Head, from, end ui
 		if entries, err = s.appendEntries(entries, &record, position, end); err != nil {
 			return nil, err
 		}
+		maxPayloadBytes -= sumPayloadBytes(entries[position-from:])
 	}
 	return entries, nil
 }

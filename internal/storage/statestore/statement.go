@@ -50,6 +50,11 @@ func (s *memberReader) ReadMemberEntries(from uint64, limit int) ([]ledger.Entry
 	return s.history.ReadEntries(from, s.GetHead().Checkpoint.LedgerSize, limit)
 }
 
+// ReadMemberEntryPrefix is ReadMemberEntries, except that it may return fewer entries, for which IsPrefixCut then holds.
+func (s *memberReader) ReadMemberEntryPrefix(from uint64, limit int) ([]ledger.Entry, error) {
+	return s.history.ReadEntryPrefix(from, s.GetHead().Checkpoint.LedgerSize, limit, maxPrefixPayloadBytes)
+}
+
 // ReadMemberEntriesIn is ReadMemberEntries for the positions in [first, end), which are committed.
 func (s *memberReader) ReadMemberEntriesIn(first, end uint64, limit int) ([]ledger.Entry, error) {
 	return s.history.ReadEntries(first, end, limit)

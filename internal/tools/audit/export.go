@@ -100,13 +100,14 @@ func (e *Exporter) fetchReceipt(ctx context.Context) error {
 	return nil
 }
 
+// fetchEntries returns 1 to count entries.
 func (e *Exporter) fetchEntries(ctx context.Context, from uint64, count int) (entries []ledger.Entry, _ error) {
-	page, err := e.node.ReadBinaryLedger(ctx, from, count)
+	page, err := e.node.ReadBinaryLedgerPrefix(ctx, from, count)
 	if err == nil && len(page) > 0 {
 		entries, err = codec.Decode(page, func(reader *codec.Reader) []ledger.Entry { return readEntries(reader, from) })
 	}
-	if err == nil && len(entries) != count {
-		err = fmt.Errorf("the node returned %d entries, expected %d", len(entries), count)
+	if err == nil && (len(entries) == 0 || len(entries) > count) {
+		err = fmt.Errorf("the node returned %d entries, expected 1 to %d", len(entries), count)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the ledger from position %d: %w", from, err)
@@ -187,17 +188,33 @@ func (e *Exporter) Run(ctx context.Context, addProgress func(count int)) error {
 				return ctx.Err()
 			}
 			group.Go(func() error {
-				result <- e.fetchPage(ctx, from, int(min(pageSize, e.EndCount-from)))
-				return nil
+				return e.fetchRange(ctx, from, min(from+pageSize, e.EndCount), result)
 			})
 		}
 		return nil
 	})
-	group.Go(func() error { return e.writePages(pages, addProgress) })
+	group.Go(func() error { return e.writePages(ctx, pages, addProgress) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
 	return errors.Join(durablefile.WriteFrame(e.file, append([]byte{frameReceipt}, e.receipt...)), e.file.Sync())
+}
+
+// fetchRange sends the pages of the positions in [from, end) to result, up to one with an error, and closes it.
+func (e *Exporter) fetchRange(ctx context.Context, from, end uint64, result chan<- encodedPage) error {
+	defer close(result)
+	for from < end {
+		page := e.fetchPage(ctx, from, int(end-from))
+		select {
+		case result <- page:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if from += uint64(page.entryCount); page.err != nil {
+			break
+		}
+	}
+	return nil
 }
 
 // encodedPage holds the frames of one request's entries.
@@ -220,23 +237,27 @@ func (e *Exporter) fetchPage(ctx context.Context, from uint64, count int) (page 
 	return page
 }
 
-func (e *Exporter) writePages(pages <-chan chan encodedPage, addProgress func(count int)) error {
+func (e *Exporter) writePages(ctx context.Context, pages <-chan chan encodedPage, addProgress func(count int)) error {
 	unsyncedSizeBytes := 0
 	for result := range pages {
-		page := <-result
-		if page.err != nil {
-			return page.err
-		}
-		if _, err := e.file.Write(page.frames.Bytes()); err != nil {
-			return err
-		}
-		if unsyncedSizeBytes += page.frames.Len(); unsyncedSizeBytes >= syncIntervalBytes {
-			if err := e.file.Sync(); err != nil {
+		for page := range result {
+			if page.err != nil {
+				return page.err
+			}
+			if _, err := e.file.Write(page.frames.Bytes()); err != nil {
 				return err
 			}
-			unsyncedSizeBytes = 0
+			if unsyncedSizeBytes += page.frames.Len(); unsyncedSizeBytes >= syncIntervalBytes {
+				if err := e.file.Sync(); err != nil {
+					return err
+				}
+				unsyncedSizeBytes = 0
+			}
+			addProgress(page.entryCount)
 		}
-		addProgress(page.entryCount)
+		if ctx.Err() != nil { // The range may be incomplete, so the next one must not follow it.
+			return ctx.Err()
+		}
 	}
 	return nil
 }

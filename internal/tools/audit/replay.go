@@ -143,7 +143,7 @@ func (r *replayer) buildBatches(entries []ledger.Entry) (batches []*protocol.Bat
 // block that would have caused no other outcome.
 func (r *replayer) selectReference(entry ledger.Entry) protocol.Reference {
 	reference, operation := protocol.Reference{Slot: r.head.Checkpoint.Slot, Block: r.head.Checkpoint.Block}, entry.Operation
-	if !entry.Outcome.IsRejection() {
+	if !entry.Outcome.IsRejection() || entry.Outcome == protocol.OutcomeExpiredEntry { // No earlier reference causes an expiry.
 		return reference
 	}
 	timing, maxVersion3ExpiryMs := r.network.Timing, r.head.GetMaxVersion3ExpiryMs(r.network)

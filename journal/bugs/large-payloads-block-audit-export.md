@@ -1,0 +1,19 @@
+# 1,060 large entries of one member made the export fail forever
+
+**Found by** an independent tester (a model), testing what a faulty member can send.
+
+**How it showed.** Expired acceptances with payloads of 255 KiB got entries. `audit export` timed out, and took the node from 155 to 1,199 MiB.
+
+**Cause.** Reads were bounded by count. The node read 1,000 entries for each 256 KiB that it wrote, and the client refused a page above 256 MiB.
+
+**Fix.** Ledger pages and event streams read at most 4 MiB of payloads beyond one chain block, and follow the count that fits in a step. The exporter and the client's verification of skipped entries read the first 32 MiB of a page, and continue after its last whole entry.
+
+The report suggested that the node end a page early. That was rejected: `/v1/ledger` has no cursor, so a program that adds `limit` to `from` would skip entries without noticing.
+
+**Left.** The entries still cost every disk their size, and listings of the member's own history are bounded only by count.
+
+**Rule for version 5.** An operation whose payload exceeds the largest that its kind can decode makes its batch invalid, so that no such entry exists.
+
+**Cost.** A large page is cut by closing its connection.
+
+**Test.** `TestLargeEntriesAreReadInBoundedParts`. The reproducer passes.
