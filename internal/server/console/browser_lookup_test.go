@@ -140,3 +140,65 @@ func TestTabThatWasHiddenDoesNotCallItsNodeOffline(t *testing.T) {
 	})()`)
 	page.WaitForText("", "#state .ready")
 }
+
+func TestLookupOfAnUnpaidIDShowsItsOwnOutcomeAndItsPaidRetry(t *testing.T) {
+	t.Parallel()
+	const retryID = "8a562c67-ca16-49e6-a45a-8eeaefbe7d1d"
+	page, setResponse := openScriptedConsole(t)
+	cancelled, retry := newTransferPage(client.StatusRejected).Transfers[0], newTransferPage(client.StatusFinal)
+	cancelled.Reason, cancelled.RetryID, retry.Transfers[0].ID = "DS02", retryID, retryID
+	setResponse("transfers?id="+transferID, newTransferPage())
+	setResponse("transfers/search?reference="+transferID+"&debtor=", retry)
+	setResponse("transfers/member-123/"+transferID, cancelled)
+	setResponse("transfers/member-123/"+retryID, retry.Transfers[0])
+	page.SubmitField("#transfer-id", transferID)
+	page.WaitForText("DS02", "#transfer > div:first-child .rejected")
+	page.WaitForText("The retry has been paid")
+
+	page.RunSteps(chromedp.Click(chromedp.CSS("#transfer button")))
+	page.WaitForText("", "#transfer > div:first-child .final")
+	page.RequireCondition(`document.getElementById("debtor").value === ""`)
+}
+
+func TestRecallDoesNotLookPaid(t *testing.T) {
+	t.Parallel()
+	page, setResponse := openScriptedConsole(t)
+	setResponse("transfers/member-123/"+transferID, client.Operation{Type: "recall_refusal", ID: transferID, Status: client.StatusFinal, Amount: "5.00"})
+	page.SubmitField("#transfer-id", "member-123/"+transferID)
+	page.WaitForText("no money moved", "#transfer .recorded")
+}
+
+func TestSearchSaysThatItsNodeLacksAMemoKey(t *testing.T) {
+	t.Parallel()
+	page, setResponse := openScriptedConsole(t)
+	setResponse("transfers/search?reference=E2E&debtor=", client.SearchPage{LacksMemoKey: true})
+	page.SubmitField("#transfer-id", "E2E")
+	page.WaitForText("lacks a memo key")
+}
+
+func TestRowKeepsTheTimeAtWhichTheNodeGaveIt(t *testing.T) {
+	t.Parallel()
+	page, setResponse := openScriptedConsole(t)
+	page.WaitForText("", "#reservations button.link")
+	outage := client.Problem{Status: http.StatusServiceUnavailable, Detail: "the node is paused"}
+	setResponse("reservations?limit=10&cursor=", outage)
+	setResponse("transfers/member-123/"+transferID, outage)
+	page.WaitForText("the node is paused")
+	page.RequireCondition(`(() => {
+		Date.prototype.toISOString = () => "2099-01-01T00:00:00.000Z";
+		document.querySelector("#reservations button.link").click();
+		return true;
+	})()`)
+	page.WaitForText("This result is from")
+	page.RequireCondition(`!document.getElementById("transfer").textContent.includes("2099")`)
+}
+
+func TestSecondaryDoesNotTakeItsPrimaryForItself(t *testing.T) {
+	t.Parallel()
+	page, setResponse := openScriptedConsole(t)
+	setResponse("peers", client.PeerList{Peers: []client.Peer{{Member: "member-399"}}})
+	setResponse("console", map[string]any{"node": "member-399#1", "blocks": []any{}, "commits": []any{}, "members": []console.MemberSummary{
+		{Name: "member-399", Region: "europe", IsSigner: true}, {Name: "member-399#1", Region: "europe"},
+	}})
+	page.WaitForText("0 of 1", "#regions .signer.unreachable", "#regions .self:not(.signer)")
+}

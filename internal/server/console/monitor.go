@@ -39,7 +39,9 @@ type MemberSummary struct {
 
 // Snapshot is what the page shows beyond the node's status and peers.
 type Snapshot struct {
-	Ledger string       `json:"ledger"`
+	Ledger string `json:"ledger"`
+	// Node is the serving node's element of Members. A secondary node has another name than its member.
+	Node   string       `json:"node"`
 	Blocks []GraphBlock `json:"blocks"`
 	// Commits are in ascending order.
 	Commits []Commit `json:"commits"`
@@ -49,6 +51,9 @@ type Snapshot struct {
 
 // Monitor builds snapshots on request. It has no goroutine, and is safe for concurrent use.
 type Monitor struct {
+	// Self is the index of the node.
+	Self protocol.MemberIndex
+
 	network   *protocol.Network
 	readGraph func(ctx context.Context, slotCount protocol.Slot) ([]GraphBlock, error)
 
@@ -92,7 +97,7 @@ func (m *Monitor) GetSnapshot(ctx context.Context) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Ledger: m.network.Name, Blocks: graph, Commits: m.listCommits()}
+	snapshot := &Snapshot{Ledger: m.network.Name, Node: m.network.GetCurrentEpoch().GetMemberName(m.Self), Blocks: graph, Commits: m.listCommits()}
 	for _, member := range m.network.GetCurrentEpoch().Members {
 		snapshot.Members = append(snapshot.Members, MemberSummary{
 			Name: member.Name, Region: member.Region, IsProducer: member.IsProducer, IsSigner: member.IsSigner, IsRemoved: member.State == protocol.MemberRemoved,

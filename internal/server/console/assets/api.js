@@ -47,7 +47,7 @@
 
 /** @typedef {{block: string, ledger_size: number, committed_at_ms: number, latency_ms: number}} Commit */
 /** @typedef {{name: string, region: string, is_producer: boolean, is_signer: boolean, is_removed: boolean}} Member */
-/** @typedef {{ledger: string, blocks: Block[], commits: Commit[], members: Member[]}} Snapshot */
+/** @typedef {{ledger: string, node: string, blocks: Block[], commits: Commit[], members: Member[]}} Snapshot */
 /** @typedef {{member: string, is_connected: boolean, round_trip_time_ms: number, last_error?: string}} Peer */
 
 /** @typedef {{name?: string}} Party */
@@ -72,6 +72,7 @@
  * @property {string} [reason]
  * @property {string} [reason_detail]
  * @property {string} [retry_id]
+ * @property {string} [decision_time]
  * @property {boolean} [is_time_disputed]
  * @property {string} [label]
  * @property {Payment} [payment]

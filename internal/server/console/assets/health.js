@@ -64,9 +64,9 @@ function describeGovernance(health) {
   ].join(" ");
 }
 
-/** @param {string} state @param {Verdict[]} verdicts @param {string[]} notices */
-function renderVerdicts(state, verdicts, notices) {
-  updateChildren(getElement("state"), [createHTML("span", { class: `badge ${state}` }, state)]);
+/** @param {string} state @param {Verdict[]} verdicts @param {string[]} notices @param {string} restriction */
+function renderVerdicts(state, verdicts, notices, restriction = "") {
+  updateChildren(getElement("state"), [createHTML("span", { class: `badge ${restriction ? "stalled" : state}` }, state + restriction)]);
   getElement("dashboard").classList.toggle("outdated", ["offline", "loading"].includes(state));
   updateChildren(
     getElement("verdicts"),
@@ -85,7 +85,7 @@ export function renderHealth(status, peers) {
   const node = assessNode(status, network);
   const notices = [...listFailedMembers(status, peers), ...(status.reason ? [status.reason] : []), ...(status.warnings ?? [])];
   const isStalled = status.state === "ready" && (network[0] !== "healthy" || status.is_refusing_submissions);
-  renderVerdicts(isStalled ? "stalled" : status.state, [node, network], notices);
+  renderVerdicts(isStalled ? "stalled" : status.state, [node, network], notices, status.payment_problem ? ", cannot pay" : "");
 }
 
 export const renderLoading = () => renderVerdicts("loading", [["unknown", "Loading the node's state. The figures below are not current."]], []);

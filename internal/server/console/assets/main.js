@@ -98,7 +98,7 @@ async function refreshNetwork() {
   if (!status || !snapshot || !peers) return;
   updateGraph(snapshot, pollIntervalMs);
   renderLatency(snapshot.commits, Date.parse(status.time));
-  renderRegions(snapshot.members, peers, status);
+  renderRegions(snapshot, peers, status);
   updateChildren(
     getElement("member-names"),
     snapshot.members.map((member) => createHTML("option", { value: member.name })),

@@ -1,6 +1,6 @@
 // Shows the node's main figures, and the members by region.
 
-/** @import {Commit, Member, Peer, Status} from "./api.js" */
+/** @import {Commit, Member, Peer, Snapshot, Status} from "./api.js" */
 
 import { createHTML, formatCount, formatDuration, getElement, getQuantile, updateChildren } from "./dom.js";
 
@@ -48,8 +48,8 @@ function drawMember(member, peer, isSelf, isReportedDown) {
   return createHTML("i", { class: `member ${state}${member.is_signer ? " signer" : ""}`, title: `${member.name} (${roles}): ${description}` });
 }
 
-/** @param {Member[]} members @param {Peer[]} peerList @param {Status} status */
-export function renderRegions(members, peerList, { member: selfName, signers: { failed = [] } }) {
+/** @param {Snapshot} snapshot @param {Peer[]} peerList @param {Status} status */
+export function renderRegions({ members, node: selfName }, peerList, { signers: { failed = [] } }) {
   const downNames = new Set(failed.filter((signer) => signer.cause === "unreachable").map((signer) => signer.member));
   const peers = new Map(peerList.map((peer) => [peer.member, peer]));
   const isConnected = (/** @type {Member} */ member) => peers.get(member.name)?.is_connected;

@@ -4,7 +4,7 @@
 
 import { describeError, fetchJSON, getToken } from "./api.js";
 import { createHTML, formatAmount, formatTime, getElement, getInput, updateChildren } from "./dom.js";
-import { describeMemo, drawLink, drawStatus } from "./lookup.js";
+import { describeMemo, describeReturnedAmount, drawLink, drawStatus } from "./lookup.js";
 
 /** @typedef {(Node | string)[]} Row */
 /** @typedef {{is_current: boolean, time: string}} Checkpoint */
@@ -91,7 +91,10 @@ const listPaymentCells = (operation) => [
 ];
 
 /** @param {Operation} operation */
-const drawOutcome = (operation) => createHTML("span", { title: operation.reason_detail ?? "" }, drawStatus(operation), ` ${operation.reason ?? ""}`);
+function drawOutcome(operation) {
+  const returned = describeReturnedAmount(operation);
+  return createHTML("span", { title: operation.reason_detail ?? "" }, drawStatus(operation), ` ${operation.reason ?? ""}${returned && `${returned} returned`}`);
+}
 
 const payments = createTable(
   "payments",
@@ -179,7 +182,10 @@ function restrictStatuses() {
   }
 }
 
-getElement("filters").addEventListener("change", () => {
-  restrictStatuses();
-  payments.resetTable();
-});
+// A poll uses a typed counterparty before its "change" event, and must not combine it with the cursor of another filter.
+for (const eventType of ["input", "change"]) {
+  getElement("filters").addEventListener(eventType, () => {
+    restrictStatuses();
+    payments.resetTable();
+  });
+}
