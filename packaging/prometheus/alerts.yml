@@ -153,9 +153,9 @@ groups:
       - alert: LindqvistTransfersRejected
         expr: >-
           increase(lindqvist_transfer_outcomes_total{status="rejected"}[1m]) >= 3
-          > ignoring (status, reason) group_left 0.1 * sum without (status, reason) (increase(lindqvist_transfer_outcomes_total[1m]))
+          > ignoring (status, reason) group_left 0.1 * sum without (status, reason) (increase(lindqvist_transfer_outcomes_total{status!="reserved"}[1m]))
           or increase(lindqvist_transfer_outcomes_total{status="rejected"}[90s])
-          > ignoring (status, reason) group_left 0.5 * sum without (status, reason) (increase(lindqvist_transfer_outcomes_total[90s]))
+          > ignoring (status, reason) group_left 0.5 * sum without (status, reason) (increase(lindqvist_transfer_outcomes_total{status!="reserved"}[90s]))
         for: 30s
         labels: {severity: critical}
         annotations:

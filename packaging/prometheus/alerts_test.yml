@@ -104,6 +104,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="LindqvistTransfersRejected"}', value: 1}
           - {labels: '{alertname="LindqvistLowBalance"}', value: 1}
+  - name: a creditor that lets some transfers time out
+    interval: 15s
+    input_series:
+      - {series: 'lindqvist_transfer_outcomes_total{status="reserved"}', values: 0+100x60}
+      - {series: 'lindqvist_transfer_outcomes_total{status="final"}', values: 0+100x40 4085+85x20}
+      - {series: 'lindqvist_transfer_outcomes_total{status="rejected", reason="AB05"}', values: 0x40 15+15x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="LindqvistTransfersRejected"}', value: 1}
   - name: a revoked payment key
     interval: 15s
     input_series:

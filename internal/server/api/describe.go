@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/http"
 	"sort"
 	"strings"
 	"time"
@@ -63,6 +64,10 @@ func (s *queryService) openMemo(operation *protocol.Operation) (text string, isU
 	plaintext, err := s.Keyring.Open(operation)
 	if errors.Is(err, memo.ErrDetached) {
 		return "", false, fmt.Errorf("operation %s: %w", operation.ID, err)
+	}
+	if errors.Is(err, memo.ErrUnreadable) && s.Keyring.LacksNewestKey() && len(s.Store.GetHead().Configuration.ListIdentityKeys(s.Self)) > 1 {
+		return "", false, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"the memo of operation %s: %v; use another node of the member, or omit_memos=true", operation.ID, errMissingMemoKey)
 	}
 	text = string(plaintext)
 	if !utf8.ValidString(text) { // The check is several times as fast as the conversion.

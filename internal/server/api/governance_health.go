@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // countVoters returns the health without its proposals.
@@ -32,11 +33,21 @@ func (s *governanceService) countVoters(current *protocol.Configuration) (health
 	return health
 }
 
+// isOutdatedProposal reports whether the ledger has changed so that proposal can no longer be enacted.
+func (s *governanceService) isOutdatedProposal(head statestore.Head, proposal *governance.Proposal) bool {
+	change, err := s.Store.ReadProposedChange(proposal)
+	if err != nil {
+		return false
+	}
+	_, err = change.ApplyUnchecked(head.Configuration)
+	return err != nil || head.Governance.CheckRevisions(proposal, change, head.Configuration) != nil
+}
+
 func (s *governanceService) describeGovernanceHealth() client.GovernanceHealth {
 	head := s.Store.GetHead()
 	health := s.countVoters(head.Configuration)
 	for _, proposal := range head.Governance.GetOpenProposals(s.Network.GetSlotTimeMs(head.Checkpoint.Slot)) {
-		if head.Configuration.IsActive(s.Self) && !slices.Contains(proposal.Voters, s.Self) {
+		if head.Configuration.IsActive(s.Self) && !slices.Contains(proposal.Voters, s.Self) && !s.isOutdatedProposal(head, &proposal) {
 			health.UnvotedProposals = append(health.UnvotedProposals, client.UnvotedProposal{
 				Hash: proposal.Hash.String(), Proposer: s.getMemberName(proposal.Proposer),
 				ExpiresAt: time.UnixMilli(proposal.ExpiresAtMs).UTC(), VoteCount: proposal.CountVotes(head.Configuration).Count,

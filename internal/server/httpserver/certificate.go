@@ -14,7 +14,7 @@ import (
 
 const (
 	certificateReloadInterval = 5 * time.Second
-	// maxExpiryNotice is shortened to a quarter of the lifetime, so that automatic renewal precedes the warning.
+	// maxExpiryNotice is shortened to a quarter of the leaf's lifetime, so that automatic renewal precedes the warning.
 	maxExpiryNotice = 30 * 24 * time.Hour
 )
 
@@ -59,8 +59,8 @@ func (c *Certificate) RefreshCertificate() (_ *tls.Certificate, warning string) 
 		return c.current, c.warning
 	}
 	loaded, err := c.load()
-	if err == nil && checkValidity(c.current.Leaf) == nil {
-		err = checkValidity(loaded.Leaf)
+	if err == nil && checkValidity(c.current) == nil {
+		err = checkValidity(&loaded)
 	}
 	if err == nil && !loaded.Leaf.Equal(c.current.Leaf) {
 		c.logger.Info("loaded a new API certificate", "expires_at", loaded.Leaf.NotAfter)
@@ -68,15 +68,15 @@ func (c *Certificate) RefreshCertificate() (_ *tls.Certificate, warning string) 
 	if err == nil {
 		c.current = &loaded
 	}
-	leaf := c.current.Leaf
-	expiry := leaf.NotAfter.UTC().Format(time.RFC3339)
+	starting, ending := findLimitingCertificates(c.current)
+	expiry := ending.NotAfter.UTC().Format(time.RFC3339)
 	switch {
 	case err != nil:
 		warning = fmt.Sprintf("the API still uses its previous certificate, which is valid until %s: %v", expiry, err)
-	case time.Now().Before(leaf.NotBefore):
-		warning = fmt.Sprintf("clients refuse the API certificate, which is not valid before %s", leaf.NotBefore.UTC().Format(time.RFC3339))
-	case time.Until(leaf.NotAfter) < min(maxExpiryNotice, leaf.NotAfter.Sub(leaf.NotBefore)/4):
-		warning = fmt.Sprintf("the API certificate is valid only until %s: replace api.tls_certificate_file and api.tls_key_file", expiry)
+	case time.Now().Before(starting.NotBefore):
+		warning = fmt.Sprintf("clients refuse the API certificate, which is not valid before %s", starting.NotBefore.UTC().Format(time.RFC3339))
+	case time.Until(ending.NotAfter) < min(maxExpiryNotice, c.current.Leaf.NotAfter.Sub(c.current.Leaf.NotBefore)/4):
+		warning = fmt.Sprintf("the API certificate is valid only until %s, when %q in its chain expires: replace api.tls_certificate_file and api.tls_key_file", expiry, ending.Subject)
 	}
 	if warning != "" && warning != c.warning {
 		c.logger.Warn("the API certificate needs attention", "reason", warning)
@@ -85,21 +85,39 @@ func (c *Certificate) RefreshCertificate() (_ *tls.Certificate, warning string) 
 	return c.current, warning
 }
 
-func checkValidity(leaf *x509.Certificate) error {
-	if now := time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
-		return fmt.Errorf("the certificate in api.tls_certificate_file is valid only from %s until %s", leaf.NotBefore.UTC().Format(time.RFC3339), leaf.NotAfter.UTC().Format(time.RFC3339))
+// findLimitingCertificates returns the elements of chain whose validity starts last and ends first.
+func findLimitingCertificates(chain *tls.Certificate) (starting, ending *x509.Certificate) {
+	starting, ending = chain.Leaf, chain.Leaf
+	for _, encoded := range chain.Certificate {
+		if element, err := x509.ParseCertificate(encoded); err == nil { // One that Go cannot parse has no known validity.
+			if element.NotBefore.After(starting.NotBefore) {
+				starting = element
+			}
+			if element.NotAfter.Before(ending.NotAfter) {
+				ending = element
+			}
+		}
+	}
+	return starting, ending
+}
+
+func checkValidity(chain *tls.Certificate) error {
+	starting, ending := findLimitingCertificates(chain)
+	if now := time.Now(); now.Before(starting.NotBefore) || now.After(ending.NotAfter) {
+		return fmt.Errorf("the certificate in api.tls_certificate_file is valid only from %s until %s", starting.NotBefore.UTC().Format(time.RFC3339), ending.NotAfter.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
 
 // NewExpiryGauge returns the metric for the end of the validity of c, which may be nil.
 func (c *Certificate) NewExpiryGauge() prometheus.Collector {
-	options := prometheus.GaugeOpts{Name: "lindqvist_api_certificate_expiry_timestamp_seconds", Help: "The end of the API certificate's validity, in Unix time. Infinite without TLS."}
+	options := prometheus.GaugeOpts{Name: "lindqvist_api_certificate_expiry_timestamp_seconds", Help: "The end of the API certificate chain's validity, in Unix time. Infinite without TLS."}
 	return prometheus.NewGaugeFunc(options, func() float64 {
 		if c == nil {
 			return math.Inf(1)
 		}
 		current, _ := c.RefreshCertificate()
-		return float64(current.Leaf.NotAfter.Unix())
+		_, ending := findLimitingCertificates(current)
+		return float64(ending.NotAfter.Unix())
 	})
 }

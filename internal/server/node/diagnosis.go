@@ -26,6 +26,7 @@ type observations struct {
 	isRemoved          bool
 	hasEverConnected   bool
 	isReadOnly         bool // The state is then client.NodeStalled even if finality advances.
+	isCutOff           bool // Likewise.
 }
 
 // addDiagnosis explains the likely causes in the reason of a node that is not ready, and in the
@@ -59,7 +60,7 @@ func diagnoseConnections(report *client.NodeStatus, observed observations) strin
 		return describeSigners(fmt.Sprintf("and a checkpoint needs %d", finality.Quorum))
 	case report.State == client.NodeReady && observed.isSigner && finality.ReachableSignerCount == finality.Quorum:
 		return describeSigners("so finality stalls if one more fails")
-	case report.State != client.NodeStalled, observed.isReadOnly:
+	case report.State != client.NodeStalled, observed.isReadOnly, observed.isCutOff:
 		return ""
 	case observed.tipAge > protocol.MaxFinalityLag:
 		return fmt.Sprintf("the newest block is %s old, so no producer is running or reachable", observed.tipAge.Round(time.Second))

@@ -16,6 +16,7 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		state            client.NodeState
 		unreachableCount int // Of 19 signers, with a quorum of 13.
 		isPlainMember    bool
+		isCutOff         bool
 		clockOffsetMs    int64
 		tipAge           time.Duration
 		signerReason     string
@@ -32,6 +33,8 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		{state: stalled, unreachableCount: 7, expected: "12 of 19 signers are reachable, and a checkpoint needs 13"},
 		{state: stalled, tipAge: time.Minute, expected: "newest block is 1m0s old"},
 		{state: stalled, unreachableCount: 6, expected: "too few of them vote"},
+		{state: stalled, unreachableCount: 15, isPlainMember: true, isCutOff: true},
+		{state: stalled, unreachableCount: 2, isCutOff: true, tipAge: time.Minute},
 		{state: stalled, unreachableCount: 15, isPlainMember: true, expected: "the status of a signer's node"},
 	} {
 		report := client.NodeStatus{
@@ -39,7 +42,7 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 			Finality: client.FinalityStatus{SignerCount: 19, Quorum: 13, ReachableSignerCount: 19 - testCase.unreachableCount, SignerReason: testCase.signerReason},
 		}
 		names := strings.Split("abcdefghijklmnopqr"[:testCase.unreachableCount], "")
-		addDiagnosis(&report, observations{isSigner: !testCase.isPlainMember, unreachableSigners: names, tipAge: testCase.tipAge})
+		addDiagnosis(&report, observations{isSigner: !testCase.isPlainMember, unreachableSigners: names, tipAge: testCase.tipAge, isCutOff: testCase.isCutOff})
 		actual, unused := report.Reason, strings.Join(report.Warnings, "\n")
 		if testCase.state == ready {
 			actual, unused = unused, actual

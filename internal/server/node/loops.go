@@ -159,7 +159,8 @@ func (n *node) runVoteLog(ctx context.Context) error {
 // completeLogWrite makes a write to the block log or the vote log durable, and reports it.
 func (n *node) completeLogWrite(write replica.Write) error {
 	startedAt := time.Now()
-	if err := n.syncLog(write); err != nil {
+	directoryName := [...]string{replica.BlockLog: blocksDirectoryName, replica.VoteLog: votesDirectoryName}[write.Store]
+	if err := n.logMonitors[write.Store].RunWrite(n.getPath(directoryName), func() error { return n.syncLog(write) }); err != nil {
 		return err
 	}
 	n.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())

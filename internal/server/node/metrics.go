@@ -9,7 +9,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
-	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 )
 
 const metricPrefix = "lindqvist_"
@@ -95,7 +94,7 @@ func registerGauges(n *node, factory promauto.Factory) {
 	}
 	add("ready", "1 if the node is ready.", func(*snapshot) float64 { return convertBool(n.GetStatus().State == client.NodeReady) })
 	add("is_signer", "1 if the member is a signer.", func(*snapshot) float64 { return convertBool(n.network.GetCurrentEpoch().IsSigner(n.self)) })
-	add("is_voting", "1 if this node votes.", func(s *snapshot) float64 { return convertBool(s.core.Voting.Mode == finality.ModeVoting) })
+	add("is_voting", "1 if this node votes.", func(s *snapshot) float64 { return convertBool(n.isVoting(s)) })
 	add("disk_available_bytes", "Free space on the data directory's file system.", func(*snapshot) float64 {
 		usage, err := n.fileSystem.GetDiskUsage(n.DataDirectory)
 		if err != nil {

@@ -39,6 +39,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/predecessorids"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/votelog"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/writemonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
@@ -83,7 +84,8 @@ type node struct {
 	scheduler   *cpuscheduler.Scheduler
 
 	publications chan *protocol.Block
-	logWrites    [2]chan replica.Write // By store. The replica starts one at a time, as it does commits.
+	logWrites    [2]chan replica.Write   // By store. The replica starts one at a time, as it does commits.
+	logMonitors  [2]writemonitor.Monitor // By store.
 	commits      chan consensus.Commit
 	requests     requestQueues
 	readErrors   chan error
@@ -215,6 +217,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 	}
 	n.closers = append(n.closers, n.state)
 	n.self = n.findNodeIndex() // The store has added its epochs.
+	n.monitor.Self = n.self
 	voteLog, votes, err := n.openVoteLog()
 	if err != nil {
 		return stored, err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/server/signerhealth"
@@ -34,7 +33,7 @@ func (n *node) runSignerReports(ctx context.Context) error {
 		isReportOutdated := wasPaused
 		wasPaused = n.signerTracker.RecordSampleTime(now)
 		report := &signerhealth.Report{
-			IsVoting:  n.status.Load().core.Voting.Mode == finality.ModeVoting && n.GetStatus().State != client.NodeSyncing,
+			IsVoting:  n.isVoting(n.status.Load()) && n.GetStatus().State != client.NodeSyncing,
 			FinalSlot: n.state.GetHead().Checkpoint.Slot,
 		}
 		n.signerTracker.RecordOwnState(report.IsVoting, report.FinalSlot)

@@ -70,7 +70,7 @@ func (n *node) publishStatus(now time.Time) {
 		status.State, status.Reason, status.RefusesSubmissions = consensus.StateStalled, "this secondary node has left the ledger; use another node of the member", true
 	}
 	status = restrictReadOnlyStatus(status, snapshot.epoch)
-	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset())
+	snapshot.core, snapshot.report = status, n.buildReport(status, n.clock.GetWallClockOffset(), snapshot.connectivity.isCutOff)
 	if status.State == consensus.StateReady { // A node that is behind may be in an epoch with replaced keys.
 		snapshot.report.Warnings = slices.Concat(snapshot.report.Warnings, snapshot.membershipProblems, snapshot.connectivity.listWarnings(),
 			listAccountPoolWarnings(snapshot.accountPool))
@@ -80,7 +80,7 @@ func (n *node) publishStatus(now time.Time) {
 	}
 }
 
-func (n *node) buildReport(status consensus.Status, clockOffset time.Duration) api.NodeStatus {
+func (n *node) buildReport(status consensus.Status, clockOffset time.Duration, isCutOff bool) api.NodeStatus {
 	epoch, voting := n.network.GetCurrentEpoch(), &status.Voting
 	peers := slices.DeleteFunc(slices.Clone(n.network.GetPeerEpoch().Peers), func(peer protocol.MemberIndex) bool { return peer == n.self })
 	report := api.NodeStatus{
@@ -99,7 +99,7 @@ func (n *node) buildReport(status consensus.Status, clockOffset time.Duration) a
 		Peers:    client.PeerCounts{ConnectedCount: n.countReachable(peers), TotalCount: len(peers)},
 		Evidence: listEvidence(epoch, status),
 	}
-	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: n.getSlotAge(status.TipSlot), isReadOnly: epoch.IsReadOnly()}
+	observed := observations{isSigner: epoch.IsSigner(n.self), tipAge: n.getSlotAge(status.TipSlot), isReadOnly: epoch.IsReadOnly(), isCutOff: isCutOff}
 	observed.isRemoved = int(n.self) < len(epoch.Members) && epoch.Members[n.self].State == protocol.MemberRemoved
 	for _, signer := range epoch.Signers {
 		if observed.isSigner && !n.isReachable(signer) {
@@ -145,6 +145,11 @@ func listEvidence(epoch *protocol.Epoch, status consensus.Status) []client.Equiv
 func (n *node) GetStatus() api.NodeStatus {
 	snapshot := n.status.Load()
 	report := snapshot.report
+	if fault := n.findBlockedLog(); fault != nil {
+		if report.Warnings = append(slices.Clip(report.Warnings), fault.Error()); snapshot.epoch.IsSigner(n.self) {
+			report.Finality.SignerState, report.Finality.SignerReason = "blocked", fault.Error()
+		}
+	}
 	// Until it reaches the proven end of its epoch, the node's ledger may be the work of retired keys.
 	if proven := n.network.GetProvenEpochs(); proven != nil && proven.Last.Number > snapshot.epoch.Number && report.State != client.NodeSyncing {
 		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true

@@ -3,6 +3,7 @@ package outboxservice
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,12 +40,16 @@ type paymentMonitor struct {
 	finalitySeconds prometheus.Histogram
 	outcomes        *prometheus.CounterVec
 	finalOutcomes   prometheus.Counter // The usual element of outcomes.
+	// rejectionReasons is the set of the reasons that have a series in outcomes.
+	rejectionReasons map[string]bool
 
 	mutex sync.Mutex
 	// restoredTimesMs estimates when each restored operation of pending was accepted, which the log does not hold.
 	restoredTimesMs map[protocol.OperationKey]int64
 	pending         map[protocol.OperationKey]*timeline // The outbox's limits bound it.
 	pendingCounts   [protocol.MaxMemberCount]int32
+	reserved        map[protocol.OperationKey]bool          // The accepted transfers that await a decision.
+	earlyDecisions  map[protocol.OperationKey]outcomeLabels // Of elements of pending.
 	fast, slow      timelineCache
 	accounts        accountWatch
 }
@@ -53,6 +58,7 @@ func newPaymentMonitor(config *Config) *paymentMonitor {
 	factory := promauto.With(config.Registerer)
 	m := &paymentMonitor{
 		config: config, startTimeMs: config.GetTime().UnixMilli(), pending: map[protocol.OperationKey]*timeline{}, restoredTimesMs: map[protocol.OperationKey]int64{},
+		reserved: map[protocol.OperationKey]bool{}, earlyDecisions: map[protocol.OperationKey]outcomeLabels{}, rejectionReasons: map[string]bool{},
 		accounts: accountWatch{accounts: map[string]*watchedAccount{}, getBalance: func(name string) (uint64, bool) {
 			account, exists := config.Store.GetAccount(config.Self, []byte(name))
 			return account.Balance, exists
@@ -62,16 +68,22 @@ func newPaymentMonitor(config *Config) *paymentMonitor {
 			Buckets: []float64{0.25, 0.5, 0.75, 1, 1.5, 2, 3, 5, 8, 15, 30, 60, 300},
 		}),
 		outcomes: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "lindqvist_transfer_outcomes_total", Help: "Transfers that this node accepted, by outcome and ISO 20022 reason.",
+			Name: "lindqvist_transfer_outcomes_total", Help: "Transfers that this node accepted, by outcome and ISO 20022 reason. A reserved one counts again at its decision.",
 		}, []string{"status", "reason"}),
 	}
 	m.finalOutcomes = m.outcomes.WithLabelValues(outbox.StatusFinal.String(), "")
-	for outcome := range protocol.Outcome(math.MaxUint8) { // Prometheus sees no increase in a first sample.
+	reasons := slices.Clone(decisionReasons)
+	for outcome := range protocol.Outcome(math.MaxUint8) {
 		if reason, _ := outcome.GetReason(); reason != "" {
-			m.outcomes.WithLabelValues(outbox.StatusRejected.String(), reason)
+			reasons = append(reasons, reason)
 		}
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_oldest_pending_transfer_seconds", Help: "Age of the oldest accepted operation that is not terminal. After a restart, estimated from its expiry."},
+	for _, reason := range reasons { // Prometheus sees no increase in a first sample.
+		m.outcomes.WithLabelValues(outbox.StatusRejected.String(), reason)
+		m.rejectionReasons[reason] = true
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_incoming_reservations", Help: "Transfers that await a decision of this node's member."}, m.countIncomingReservations)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_oldest_pending_transfer_seconds", Help: "Age of the oldest accepted operation that has no position yet. After a restart, estimated from its expiry."},
 		func() float64 { return m.getOldestPendingAge().Seconds() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_low_balance_accounts", Help: "Frequently debited accounts that are nearly empty. The status names them."},
 		func() float64 { return float64(len(m.listLowAccounts())) })
@@ -116,6 +128,7 @@ func (m *paymentMonitor) ObserveResolution(operation *protocol.Operation, resolu
 	default:
 		m.fast.addTimeline(key, times)
 	}
+	m.recordReservationLocked(key, resolution)
 	if operation.Kind != protocol.KindTransfer {
 		return
 	}

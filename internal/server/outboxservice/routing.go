@@ -25,6 +25,7 @@ func (s *Service) runRouter() error {
 	handleCommit := func(diffs []*ledger.Diff) {
 		s.router.HandleCommit(s.config.GetTime(), diffs)
 		s.delivery.recordCommit(s.config.Network, s.config.Self, diffs)
+		s.monitor.recordDecisions(diffs)
 	}
 	for {
 		select {

@@ -1,0 +1,28 @@
+package api_test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func TestNodeWithoutTheNewestMemoKeyLeavesMemosToItsMembersOtherNode(t *testing.T) {
+	t.Parallel()
+	fixture := protocoltest.NewFixture(4, 4, 4)
+	keys := &fixture.Genesis.Configuration.Members[0].Keys
+	keys.Memo = slices.Concat(keys.Memo, protocoltest.NewMember(99).Keys.Memo)
+	ledger, transfer := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), fixture), protocoltest.NewTransfer(1, 1, 0, 100, 0)
+	transfer.Memo = make([]byte, 200) // No key of the node opens it.
+	ledger.CommitOperations(transfer)
+	node := ledger.Nodes[0]
+	for _, path := range []string{"/v1/transfers/member-001/" + transfer.ID.String(), "/v1/transfers", "/v1/ledger", "/v1/events", "/v1/accounts/member-000/usd/statement"} {
+		require.Equal(t, http.StatusServiceUnavailable, sendRequest(node, http.MethodGet, path, "").status, path)
+	}
+	require.Equal(t, http.StatusOK, sendRequest(node, http.MethodGet, "/v1/transfers?omit_memos=true", "").status)
+}
