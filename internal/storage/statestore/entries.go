@@ -100,7 +100,9 @@ func (s *ledgerReader) ReadEntryPrefix(from uint64, limit int) ([]ledger.Entry, 
 }
 
 // IsPrefixCut reports whether a read may have ended after entries because of their size.
-func IsPrefixCut(entries []ledger.Entry) bool { return sumPayloadBytes(entries) >= maxPrefixPayloadBytes }
+func IsPrefixCut(entries []ledger.Entry) bool {
+	return sumPayloadBytes(entries) >= maxPrefixPayloadBytes
+}
 
 func sumPayloadBytes(entries []ledger.Entry) (sizeBytes int) {
 	for index := range entries {
