@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/diskformat"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -37,10 +38,13 @@ func Initialize(dataDirectory string) error {
 	return createVoteLog(dataDirectory, finality.GetInitialLog())
 }
 
-// InitializeAfterStart is Initialize for a ledger that may have run, in which the member's key may have voted.
+// InitializeAfterStart is Initialize for a ledger that may have run, in which the member's key may have voted and signed offers.
 // The signer does not vote before its peers have confirmed the empty log.
 func InitializeAfterStart(dataDirectory string) error {
-	return createVoteLog(dataDirectory, append(finality.GetInitialLog(), finality.GetCopyRecords()...))
+	if err := createVoteLog(dataDirectory, append(finality.GetInitialLog(), finality.GetCopyRecords()...)); err != nil {
+		return err
+	}
+	return outboxservice.MarkOffersLost(vfs.Default, filepath.Join(dataDirectory, outboxDirectoryName))
 }
 
 func createVoteLog(dataDirectory string, records [][]byte) error {

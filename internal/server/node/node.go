@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -252,9 +253,11 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, GetTime: n.clock.GetTime,
 			IdentitySigner: protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
 			IgnoresStalls:  n.IgnoresStalls, TrustsDatedIDs: n.TrustsDatedIDs,
+			IsCredentialRevoked: n.isCredentialRevoked, IsBatchOutdated: n.isBatchOutdated,
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendOutboxEnvelope, ListOtherNodes: n.listTokenPeers, Logger: n.Logger,
 		BeforeWrite: func() { n.apiHandler.Load().SyncLog() }, ExternalSigners: n.Keys.ExternalPayment,
+		OfferCopyDirectory: n.getOfferCopyDirectory(), OfferCopyFS: vfs.Default,
 	}); err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/votelog"
 )
 
@@ -35,6 +36,9 @@ func (n *node) openVoteLog() (*votelog.Log, votelog.Contents, error) {
 		return nil, contents, err
 	}
 	isCopy, err := log.FlagCopy(&contents, finality.GetCopyRecords())
+	if err == nil && (isCopy || contents.Corruption != nil) { // The outbox may be as old as the log, and precede the copies of offers.
+		err = outboxservice.MarkOffersLost(n.fileSystem, n.getPath(outboxDirectoryName))
+	}
 	if err != nil {
 		return nil, contents, errors.Join(err, log.Close())
 	}
@@ -42,6 +46,14 @@ func (n *node) openVoteLog() (*votelog.Log, votelog.Contents, error) {
 		n.Logger.Warn("the vote log is a copy or its watermark is lost, so it may be outdated: as a signer, this node needs more replies before it votes")
 	}
 	return log, contents, nil
+}
+
+// getOfferCopyDirectory returns that of outboxservice.Config.
+func (n *node) getOfferCopyDirectory() string {
+	if n.TokensDirectory == "" {
+		return ""
+	}
+	return filepath.Join(n.TokensDirectory, "offers")
 }
 
 // runWatermark never fails: an outdated watermark only exposes fewer rollbacks.
