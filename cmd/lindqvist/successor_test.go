@@ -146,6 +146,9 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	}
 	devnettest.RequireText(t, sendMessage(debtor, 1, "M-1", "second"), "of the preceding ledger", "allow equal payments")
 	sendMessage(debtor, 0, "M-2", "third")
+	founders[2].waitUntilReady()
+	devnettest.RequireText(t, founders[2].runScript(0, "lindqvist account usd"), "require_acceptance")
+	founders[2].runScript(0, "lindqvist account policy usd --incoming automatic")
 	debtor.runScript(0, "sed s/member-003/member-002/ payroll.csv > new.csv; lindqvist transfer --file new.csv --reference new")
 	creditor.waitUntilReady()
 	devnettest.RequireText(t, creditor.runScript(0, "! ("+strings.Replace(successorPayroll, "member-003", "member-002", 1)+" --timeout 10s)"), "audit export-payments")

@@ -24,6 +24,7 @@ func (g *Genesis) WriteFields(w *canonicaljson.Writer) {
 	w.StartField("configuration").WriteObject(&g.Configuration)
 	if w.Version >= Version4 {
 		canonicaljson.WriteOptionalList(w, "predecessors", g.Predecessors, canonicaljson.WriteItem)
+		canonicaljson.WriteOptionalList(w, "opening_policies", g.OpeningPolicies, canonicaljson.WriteItem)
 	}
 }
 

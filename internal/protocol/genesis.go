@@ -24,6 +24,8 @@ type Genesis struct {
 	Configuration Configuration `json:"configuration"`
 	// Predecessors is oldest first. The opening balances are the closing balances of the last.
 	Predecessors []ClosedLedger `json:"predecessors,omitempty"`
+	// OpeningPolicies has the accounts that the last of them had closed or screened.
+	OpeningPolicies []OpeningPolicy `json:"opening_policies,omitempty"`
 }
 
 // Timing holds the durations and the archive's layout, which never change, because nodes discard data according to them.

@@ -43,7 +43,7 @@ type Summary struct {
 
 // NewGenesisSummary returns the summary of the empty ledger. supply sums the opening balances.
 func NewGenesisSummary(network *protocol.Network, supply map[protocol.CurrencyCode]uint64) *Summary {
-	return &Summary{Checkpoint: network.GetGenesisCheckpoint(), Configuration: &network.Configuration, Supply: maps.Clone(supply)}
+	return &Summary{Checkpoint: network.GetGenesisCheckpoint(), Configuration: &network.Configuration, Supply: maps.Clone(supply), Records: buildOpeningRecords(network.Genesis)}
 }
 
 // AppendTo appends the canonical encoding of s, with the epoch number in place of the configuration.

@@ -34,7 +34,7 @@ func (c closingWriter) writeFiles(directory string) error {
 		config.CreateJSONFile(filepath.Join(directory, ceremony.ClosingFileName), closing),
 		createTable(directory, ceremony.ClosingBalancesFileName, protocol.BalancesHeader, c.writeBalances),
 		createTable(directory, "open-reservations.csv", "position,id,debtor,debit_account,creditor,credit_account,amount,currency", c.writeReservations),
-		createTable(directory, "account-policies.csv", "member,account,incoming,timeout_seconds", c.writePolicies),
+		createTable(directory, ceremony.ClosingPoliciesFileName, "member,account,incoming,timeout_seconds", c.writePolicies),
 		createTable(directory, "issuers.csv", "currency,member,outstanding", c.writeIssuers),
 	)
 }

@@ -37,8 +37,10 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 		configuration.Members = append(configuration.Members, new(descriptor.Member))
 	}
 	var predecessors []protocol.ClosedLedger
+	var policies []protocol.OpeningPolicy
 	if terms.Closing != nil {
 		configuration.Members, predecessors = terms.Closing.addAbsentMembers(configuration.Members), terms.Closing.Predecessors
+		policies = terms.Closing.listOpeningPolicies(terms.Timing)
 	}
 	slices.SortFunc(configuration.Members, func(a, b *protocol.Member) int { return cmp.Compare(a.Name, b.Name) })
 	for _, currency := range slices.SortedFunc(slices.Values(terms.Currencies), compareCurrencies) {
@@ -47,7 +49,7 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 	}
 	genesis := &protocol.Genesis{
 		FormatVersion: protocol.GenesisFormatVersion, Name: terms.Name, StartTime: terms.StartTime.UTC(),
-		Timing: terms.Timing, Configuration: configuration, Predecessors: predecessors,
+		Timing: terms.Timing, Configuration: configuration, Predecessors: predecessors, OpeningPolicies: policies,
 	}
 	if err := errors.Join(genesis.Validate(), governance.CheckGenesis(genesis)); err != nil {
 		return nil, nil, explainRefusal(err)

@@ -2,18 +2,23 @@ package ceremony
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/csvtable"
 )
 
 // The files of a closing directory that a successor's genesis is assembled from.
 const (
 	ClosingFileName         = "closing.json"
 	ClosingBalancesFileName = "closing-balances.csv"
+	ClosingPoliciesFileName = "account-policies.csv"
 )
 
 // Closing is what a successor takes over from an audited ledger, beside its balances.
@@ -21,9 +26,11 @@ type Closing struct {
 	// Predecessors ends with the closed ledger.
 	Predecessors []protocol.ClosedLedger `json:"predecessors"`
 	Members      protocol.MemberList     `json:"members"`
+	// Policies is the content of ClosingPoliciesFileName.
+	Policies []protocol.OpeningPolicy `json:"-"`
 }
 
-// ReadClosing reads the ClosingFileName of directory.
+// ReadClosing reads the ClosingFileName and the ClosingPoliciesFileName of directory.
 func ReadClosing(directory string) (*Closing, error) {
 	path, closing := filepath.Join(directory, ClosingFileName), &Closing{}
 	data, err := os.ReadFile(path)
@@ -36,7 +43,47 @@ func ReadClosing(directory string) (*Closing, error) {
 	if len(closing.Predecessors) == 0 || slices.Contains(closing.Members, nil) {
 		return nil, fmt.Errorf("%s has no predecessor, or a member that is null", path)
 	}
+	path = filepath.Join(directory, ClosingPoliciesFileName)
+	if closing.Policies, err = readPolicies(path); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	return closing, nil
+}
+
+func readPolicies(path string) (policies []protocol.OpeningPolicy, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	reader, err := csvtable.NewReader(file, []csvtable.Column{{Name: "member"}, {Name: "account"}, {Name: "incoming"}, {Name: "timeout_seconds"}})
+	if err != nil {
+		return nil, err
+	}
+	for {
+		row, err := reader.ReadRow()
+		if errors.Is(err, io.EOF) {
+			return policies, nil
+		} else if err != nil {
+			return nil, err
+		}
+		timeoutSeconds, err := strconv.ParseInt(row.Cells[3], 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("row %d: timeout_seconds %.40q is not an integer", row.Number, row.Cells[3])
+		}
+		policies = append(policies, protocol.OpeningPolicy{Member: row.Cells[0], Account: row.Cells[1], Incoming: row.Cells[2], TimeoutSeconds: timeoutSeconds})
+	}
+}
+
+// listOpeningPolicies returns c.Policies in a canonical order, with the longest timeout that timing permits for a longer one.
+func (c *Closing) listOpeningPolicies(timing protocol.Timing) []protocol.OpeningPolicy {
+	policies := slices.SortedFunc(slices.Values(c.Policies), func(left, right protocol.OpeningPolicy) int {
+		return cmp.Or(cmp.Compare(left.Member, right.Member), cmp.Compare(left.Account, right.Account))
+	})
+	for index := range policies {
+		policies[index].TimeoutSeconds = min(policies[index].TimeoutSeconds, timing.GetMaxReservationSeconds())
+	}
+	return policies
 }
 
 // addAbsentMembers appends the members that have no descriptor, without roles and suspended, so that their balances stay.
