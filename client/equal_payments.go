@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protobuf"
 )
@@ -79,4 +81,14 @@ func (c *Client) FindEqualPayments(ctx context.Context, transfers []TransferRequ
 		}
 	}
 	return payments, nil
+}
+
+// CheckEqualReturns fails with CodeEqualPayment if the member's node would refuse the return as a repeat. It sends no payment.
+func (c *Client) CheckEqualReturns(ctx context.Context, returnRequest ReturnRequest) error {
+	body, err := json.Marshal(&returnRequest)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errEncoding, err)
+	}
+	_, err = fetchJSON[EqualPaymentList](ctx, c, request{path: "/v1/returns/equal", body: body})
+	return err
 }

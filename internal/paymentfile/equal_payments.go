@@ -62,11 +62,7 @@ func (p *Plan) checkEqualPayments(ctx context.Context) error {
 	options := &p.file.options
 	var indexes []int
 	for index := range p.Results {
-		switch link := &p.file.Payments[index].link; {
-		case p.Results[index].Status != StatusUnsent:
-		case link.mayRepeatReturn && !options.AllowsEqualPayments: // The node would refuse it too, but only after the message's other returns were sent.
-			p.addEqualPayment(index, "it has no RtrId, and transfer "+link.originalID+" already has a return")
-		case p.requests[index].DuplicateCheck != nil:
+		if p.Results[index].Status == StatusUnsent && p.requests[index].DuplicateCheck != nil {
 			indexes = append(indexes, index)
 		}
 	}

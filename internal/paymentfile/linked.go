@@ -27,8 +27,8 @@ type link struct {
 	originalPosition                   uint64
 	// lacksReturnID is set for a return without a RtrId, which has another ID under each MsgId.
 	lacksReturnID bool
-	// mayRepeatReturn is set if its original also has a final return.
-	mayRepeatReturn bool
+	// hasEarlierReturn is set if the original of a return already has a final one.
+	hasEarlierReturn bool
 	// lacksOriginalID is set if the transaction does not name its original by its ID.
 	lacksOriginalID bool
 	// mayMeanPendingOriginal is set for such a recall without an OrgnlMsgId, if the member has another node. No search shows
@@ -102,7 +102,7 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	payment.link.mayMeanPendingOriginal = p.getKind() == protocol.KindRecall && payment.link.lacksOriginalID &&
 		findOriginalMessageID(source) == "" && p.hasSecondaryNode()
 	payment.link.lacksReturnID = p.getKind() == protocol.KindReturn && !iso20022.IsProvided(summary.InstructionID)
-	payment.link.mayRepeatReturn = payment.link.lacksReturnID && original.ReturnedAmount != ""
+	payment.link.hasEarlierReturn = p.getKind() == protocol.KindReturn && original.ReturnedAmount != ""
 	payment.link.reason, reasonErr = findReason(source)
 	if err := cmp.Or(checkInstructions(source, p.network.Name), memoErr, reasonErr); err != nil {
 		return permanentError{err}
@@ -198,10 +198,14 @@ func (p *Plan) submitOneLinked(ctx context.Context, request *client.TransferRequ
 			ID: request.ID, OriginalID: link.originalID, Reason: link.reason, Memo: request.Memo, ExpiresAt: request.ExpiresAt,
 		}, options)
 	}
-	return p.node.ReturnTransfer(ctx, client.ReturnRequest{
+	return p.node.ReturnTransfer(ctx, p.buildReturn(request, link), options)
+}
+
+func (p *Plan) buildReturn(request *client.TransferRequest, link link) client.ReturnRequest {
+	return client.ReturnRequest{
 		ID: request.ID, OriginalDebtor: link.originalDebtor, OriginalID: link.originalID, Amount: request.Amount, Reason: link.reason, Memo: request.Memo, ExpiresAt: request.ExpiresAt,
 		AllowsEqualPayments: p.file.options.AllowsEqualPayments,
-	}, options)
+	}
 }
 
 // hasUnidentifiedLink reports whether the original of a return or recall was not found, so that an earlier attempt would not be either.

@@ -15,6 +15,7 @@ type Node interface {
 	ComputeKeyedDigest(ctx context.Context, digest string) (string, error)
 	SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error)
 	FindEqualPayments(ctx context.Context, transfers []client.TransferRequest) ([]client.EqualPayment, error)
+	CheckEqualReturns(ctx context.Context, request client.ReturnRequest) error
 	PassBarrier(ctx context.Context) (client.Checkpoint, error)
 	SubmitNote(ctx context.Context, note client.NoteRequest, options client.Options) (client.Operation, error)
 	CancelOperation(ctx context.Context, request client.CancellationRequest, options client.Options) (client.Operation, error)

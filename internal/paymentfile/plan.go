@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -33,6 +34,8 @@ type Plan struct {
 	isStarted bool
 	// manifest must be final before a payment is sent, unless it is nil.
 	manifest *manifest
+	// sentAt is the time at which Send began to submit payments.
+	sentAt time.Time
 	// chunks has the requests of Send.
 	chunks []*chunk
 	// debitAccounts holds the accounts that the open transfers debit, by name.
@@ -83,7 +86,7 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, tru
 	paymentCount := len(file.Payments)
 	plan := &Plan{file: file, node: node, data: data, Results: make([]Result, paymentCount), requests: make([]client.TransferRequest, paymentCount)}
 	for _, runCheck := range []func(context.Context) error{
-		plan.assignIDs, plan.checkAccounts, plan.checkReference, plan.checkEqualPayments, plan.addVersion3Checks, plan.planManifest,
+		plan.assignIDs, plan.checkAccounts, plan.checkReference, plan.checkEqualPayments, plan.checkEqualReturns, plan.addVersion3Checks, plan.planManifest,
 	} {
 		if err := runCheck(ctx); err != nil {
 			return nil, fmt.Errorf("nothing was sent: %w", err)

@@ -46,7 +46,7 @@ func (p *Plan) planPayment(index int) {
 	result.IsRepeat = true
 	result.setOperation(last)
 	if isRetryRequested {
-		result.appendDetail("this message has retried it, so a further retry needs a new MsgId")
+		result.appendDetail("this message has retried it, so a further retry needs a new MsgId, and after a cancellation a later CreDtTm")
 	}
 }
 
@@ -55,8 +55,26 @@ func (p *Plan) isRetriedByMessage(index int) bool {
 	earlier, transfer := &p.history.payments[index], &p.file.Payments[index].Transfer
 	return p.file.options.RetriesOncePerMessage && slices.ContainsFunc(earlier.all, func(attempt *client.Operation) bool {
 		isRetry := attempt.ID != earlier.firstID || attempt.RetryOf != nil
+		if isRetry && isCancelled(attempt) && !hasContent(attempt) {
+			return mayHaveSentRetry(transfer.Memo, earlier.all[0], attempt)
+		}
 		return isRetry && hasSameMessageID(transfer.Memo, attempt.Memo) && p.file.findChangedField(transfer, attempt) == ""
 	})
+}
+
+// mayHaveSentRetry reports whether the message of memo can have sent a retry of first that another node held when
+// cancellation, which therefore has no content, consumed its ID.
+func mayHaveSentRetry(memo string, first, cancellation *client.Operation) bool {
+	payment, err := iso20022.DecodeMemo(memo)
+	if err != nil || hasSameMessageID(memo, first.Memo) {
+		return true
+	}
+	for _, zoneLayout := range []string{"Z07:00", ""} {
+		if createdAt, err := parseTime(dateTimeLayout+zoneLayout, payment.GroupHeader.GetValue("CreDtTm"), time.UTC); err == nil {
+			return createdAt.Before(cancellation.Time.Truncate(time.Second))
+		}
+	}
+	return true
 }
 
 // refusePayment handles a payment that cannot be sent now. That is a defect of a new file, but it must not keep a

@@ -46,6 +46,9 @@ type Result struct {
 	Reason        string    `json:"reason,omitzero"`
 	ReasonDetail  string    `json:"reason_detail,omitzero"`
 	RetryID       string    `json:"retry_id,omitzero"`
+
+	// storedExpiry is that of the attempt which the node stored for this run.
+	storedExpiry time.Time
 }
 
 func (f *File) newResult(index int) Result {
@@ -74,6 +77,18 @@ func (r *Result) appendDetail(detail string) {
 func (r *Result) setOperation(operation *client.Operation) {
 	r.ID, r.Status, r.Position, r.Time = operation.ID, operation.Status, operation.Position, cmp.Or(operation.DecisionTime, operation.Time)
 	r.Reason, r.ReasonDetail, r.RetryID = operation.Reason, operation.ReasonDetail, operation.RetryID
+}
+
+// detectRepeat sets r.IsRepeat if response has the entry of an earlier run, which the node lacked when the plan was built. That entry
+// precedes sentAt, the time of the first submission. Since clocks differ, the entry must also differ from the stored attempt.
+func (r *Result) detectRepeat(response *client.Operation, sentAt time.Time) {
+	switch {
+	case response == nil:
+	case r.Status == StatusUnsent && isInTransit(response.Status):
+		r.storedExpiry = response.ExpiresAt
+	case (r.Status == StatusUnsent || !r.storedExpiry.IsZero()) && response.Position != nil && !isInTransit(response.Status):
+		r.IsRepeat = r.IsRepeat || (response.Time.Before(sentAt) && !response.ExpiresAt.Equal(r.storedExpiry))
+	}
 }
 
 // setResponse keeps a known state unless the response has a newer one. A refusal says nothing about an

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/google/uuid"
@@ -80,6 +81,7 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	}
 	// Another node reports the earlier failure until the retry has a final entry, so only that entry acknowledges it.
 	retries := p.listOpenRetries()
+	p.sentAt = time.Now()
 	err = p.sendChunks(ctx, shouldWait || len(retries) > 0, addProgress)
 	for _, result := range retries {
 		if isInTransit(result.Status) {
@@ -245,6 +247,7 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options))
 	for responseIndex, response := range responses {
 		result := &p.Results[indexes[responseIndex]]
+		result.detectRepeat(response.Operation, p.sentAt)
 		result.setResponse(response)
 		if response.Error != nil && response.Error.Code == client.CodeUnknownPrecedingID { // The member's other node may hold the payment.
 			result.setOperation(&client.Operation{ID: result.ID, Status: StatusUnknown})

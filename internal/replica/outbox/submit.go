@@ -163,6 +163,9 @@ func (v *ledgerView) getLedgerTimes() ledgerTimes {
 		maxExpiryMs: network.GetSlotTimeMs(finalSlot) + network.Timing.MaxLifetimeMs,
 	}
 	times.defaultExpiryMs = min(times.currentMs+v.final.Configuration.Parameters.DefaultLifetimeMs, times.maxExpiryMs)
+	if v.config.IsSecondary {
+		times.defaultExpiryMs-- // The expiry of an entry then shows a client whether it is the attempt that this node stored.
+	}
 	return times
 }
 

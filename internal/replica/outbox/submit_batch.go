@@ -89,6 +89,8 @@ func (c *idClassifier) classifyBatch(batch *protocol.Batch, head *ledger.Summary
 			!c.hasPrematureID(operation, c.getLedgerTimes().maxExpiryMs)
 		// After the activation of protocol version 4, a replay of batch gives an expired operation an entry.
 		mayGetEntry := expiryErr == nil || (!head.Configuration.IsVersion4() && operation.ExpiresAtMs <= maxExpiryMs)
+		// For one lifetime after it, execution also admits an ID that is dated ahead.
+		mayGetEntry = mayGetEntry || (ledger.IsDatedAhead(operation.ID, maxExpiryMs) && operation.ExpiresAtMs <= maxExpiryMs && !c.hasPrematureID(operation, maxExpiryMs))
 		switch {
 		case isAttempt && (expiryErr == nil || isHandedOff):
 			newIndexes, firstAttempts[operation.ID] = append(newIndexes, index), operation

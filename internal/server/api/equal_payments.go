@@ -194,3 +194,30 @@ func (s *submissionService) FindEqualPayments(ctx context.Context, transfers []c
 	}
 	return payments, nil
 }
+
+func (s *submissionService) newEqualReturnsRoute() route {
+	return route{id: "checkEqualReturns", method: http.MethodPost, path: "/v1/returns/equal", handle: s.checkEqualReturns,
+		summary: "Check a return against the earlier ones, and send nothing", request: client.ReturnRequest{}, response: client.EqualPaymentList{}}
+}
+
+func (s *submissionService) checkEqualReturns(writer http.ResponseWriter, request *http.Request) error {
+	var body client.ReturnRequest
+	if err := decodeBody(writer, request, maxOperationBodyBytes, &body); err != nil {
+		return err
+	} else if err := s.CheckEqualReturns(request.Context(), body); err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, &client.EqualPaymentList{EqualPayments: []client.EqualPayment{}})
+}
+
+// CheckEqualReturns is that of client.Client.
+func (s *submissionService) CheckEqualReturns(_ context.Context, request client.ReturnRequest) error {
+	_, err := s.checkSynced()
+	if err == nil {
+		_, err = s.buildLinked(s.findState, protocol.KindReturn, operationbuilder.LinkedFields(request))
+	}
+	if err != nil {
+		return s.convertToProblem(err)
+	}
+	return nil
+}

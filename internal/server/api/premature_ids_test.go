@@ -33,5 +33,17 @@ func TestIDThatWasPaidAheadOfItsTimeAfterTheActivationIsNotPaidAgain(t *testing.
 	require.Len(t, s.CommitOperations(paid), 1)
 	s.PassDuplicateWindow()
 	s.StartFromSnapshot(s.debtor)
+	paid.ExpiresAtMs = 0 // The repeat takes the default expiry.
 	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
+}
+
+func TestBatchIsNotSentWithARefusedIDThatWouldPayAfterTheActivation(t *testing.T) {
+	s := newVersion3Scenario(t)
+	s.activateVersion4()
+	s.AdvanceTime(time.Minute)
+	s.CommitOperations()
+	premature, other := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500)
+	premature.ID = protocol.SetIDTime(premature.ID, s.GetTime().Add(20*time.Hour).UnixMilli())
+	premature.ExpiresAtMs = s.GetTime().Add(5 * time.Minute).UnixMilli()
+	require.NotNil(t, s.submitBatch(s.debtor, other, premature).Error)
 }

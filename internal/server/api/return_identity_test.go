@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
@@ -70,4 +71,38 @@ func TestMessageGetsItsReportAfterARevocationOfThePaymentKey(t *testing.T) {
 	r.expectReport(r.debtor, message, "RJCT: RJCT/AM04")
 	r.CommitOperations(governance.Action{Type: governance.ActionRevokePaymentKey}.BuildOperation(0, uuid.New(), 0))
 	r.expectReport(r.debtor, message, "RJCT: RJCT/AM04")
+}
+
+func TestMessageWithARepeatedReturnSendsNoOtherOne(t *testing.T) {
+	t.Parallel()
+	r := newLinkedMessageLedger(t)
+	r.expectReport(r.debtor, formatTransferMessage(2), "ACSC: ACSC/ ACSC/")
+	r.expectReport(r.creditor, formatReturnMessage("M0", ""), "ACSC: ACSC/")
+	otherReturn := apitest.FormatReturn("R2", 2, "1")
+	for _, repeat := range []string{apitest.FormatReturn("R1", 1, "1"), apitest.FormatReturn("", 2, "2")} {
+		r.expectReport(r.creditor, apitest.FormatReturnMessage(repeat, otherReturn), "nothing was sent")
+	}
+	require.Empty(t, must(r.creditor.GetTransfer(t.Context(), remitter, apitest.FormatUETR(2), client.Options{})).ReturnedAmount)
+
+	request := client.ReturnRequest{ID: uuid.NewString(), OriginalDebtor: remitter, OriginalID: apitest.FormatUETR(1), Amount: "1", Reason: "AC04"}
+	requireProblem(t, r.creditor.CheckEqualReturns(t.Context(), request), http.StatusConflict, client.CodeEqualPayment)
+	request.Amount = "2"
+	require.NoError(t, r.creditor.CheckEqualReturns(t.Context(), request))
+	_, err := r.creditor.GetTransfer(t.Context(), r.Nodes[1].Member, request.ID, client.Options{})
+	require.True(t, client.IsAbsent(err), err)
+}
+
+func TestMessageDoesNotRetryAgainAfterACancellationOfItsRetry(t *testing.T) {
+	t.Parallel()
+	r := newLinkedMessageLedger(t)
+	r.expectReport(r.debtor, formatEditedTransfer(1, "10.00", "2000000"), "RJCT: RJCT/AM04")
+	retryID := must(r.debtor.GetTransfer(t.Context(), remitter, apitest.FormatUETR(1), client.Options{})).RetryID
+	cancellation := must(r.debtor.CancelOperation(t.Context(), client.CancellationRequest{ID: retryID}, client.Options{Wait: true}))
+	retryMessage := func(messageID string, createdAt time.Time) string {
+		message := strings.NewReplacer("<MsgId>M1", "<MsgId>"+messageID, "2020-01-25T08:00:00Z", createdAt.Format(time.RFC3339)).Replace(formatTransferMessage(1))
+		return must(r.debtor.SubmitMessage(t.Context(), []byte(message), client.MessageOptions{RetriesRejected: true}, client.Options{Wait: true})).GroupStatus
+	}
+	require.Equal(t, "RJCT", retryMessage("M1", cancellation.Time))
+	require.Equal(t, "RJCT", retryMessage("M2", cancellation.Time.Add(-time.Minute)))
+	require.Equal(t, "ACSC", retryMessage("M3", cancellation.Time))
 }

@@ -58,6 +58,7 @@ func (s *server) listRoutes() []route {
 		withScope(client.ScopeRead, s.listListingRoutes()...),
 		withScope(client.ScopeRead, s.newKeyedDigestRoute()),
 		withScope(client.ScopeSubmit, s.newEqualPaymentsRoute()),
+		withScope(client.ScopeSubmit, s.newEqualReturnsRoute()),
 		s.listMessageRoutes(),
 		s.listOperatorRoutes(),
 		s.listTokenRoutes(),

@@ -40,7 +40,7 @@ var (
 		"submitTransfer", "submitBatch", "cancelOperation", "openAccount", "issueMoney", "redeemMoney", "submitExchange", "signCounterLeg",
 		"setAccountPolicy", "acceptTransfer", "refuseTransfer", "returnTransfer", "recallTransfer", "submitNote", "submitMessage", "cancelFile",
 		"submitTransfers", "submitAcceptances", "submitRefusals", "submitConcurrentTransfers", "submitConcurrentAcceptances", "submitConcurrentRefusals",
-		"findEqualPayments", "passBarrier",
+		"findEqualPayments", "checkEqualReturns", "passBarrier",
 	}
 )
 

@@ -88,7 +88,7 @@ func TestNoRouteLetsAnUnconfirmedTokenChangeAnything(t *testing.T) {
 	sendChanges := func(checkResponse func(path string, response httpResponse)) {
 		for _, method := range []string{http.MethodPost, http.MethodDelete} {
 			for _, path := range listAPIPaths(node, method) {
-				if path == "/v1/barriers" || path == "/v1/transfers/equal" {
+				if path == "/v1/barriers" || path == "/v1/transfers/equal" || path == "/v1/returns/equal" {
 					continue // They change nothing of the member.
 				}
 				body, isText := bodies[path].(string)

@@ -139,9 +139,10 @@ func (l *Ledger) captureSnapshot() statestore.Snapshot {
 		return nil
 	})))
 	capture.Release()
+	transitions := store.GetTransitions()
 	l.checkError(store.Close())
 	return statestore.Snapshot{
-		Summary: capture.Summary, References: references, FirstKeyPosition: blocks[0].FirstPosition, ScanKeys: newScanner(blocks), ScanAccounts: newScanner(frames),
+		Summary: capture.Summary, Transitions: transitions, References: references, FirstKeyPosition: blocks[0].FirstPosition, ScanKeys: newScanner(blocks), ScanAccounts: newScanner(frames),
 	}
 }
 
