@@ -99,6 +99,7 @@ type Client struct {
 	endpoints       []Endpoint // The member's own node is first.
 	ownNodes        *ownNodes  // Replaces the first endpoint, unless nil.
 	httpClient      *http.Client
+	probeClient     *http.Client // Has connections of its own, if httpClient has an *http.Transport.
 	maxAttemptCount int
 	requestTimeout  time.Duration
 	coalescers      map[coalescerKey]*coalescer
@@ -140,6 +141,7 @@ func New(config Config) (*Client, error) {
 	if client.httpClient == nil {
 		client.httpClient = NewHTTPClient(nil)
 	}
+	client.probeClient = newProbeClient(client.httpClient)
 	if !config.DisablesCoalescing {
 		client.coalescers = newCoalescers(client)
 	}
@@ -162,6 +164,16 @@ func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+}
+
+// newProbeClient returns a copy of httpClient without its connections. Over HTTP/2, a probe would otherwise wait behind a
+// large body on a slow link, and the node would seem to lag.
+func newProbeClient(httpClient *http.Client) *http.Client {
+	probeClient := *httpClient
+	if transport, isStandard := cmp.Or(httpClient.Transport, http.DefaultTransport).(*http.Transport); isStandard {
+		probeClient.Transport = transport.Clone()
+	}
+	return &probeClient
 }
 
 // request is one API call. Every call is idempotent.
@@ -363,7 +375,11 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 	if request.protobuf != nil {
 		httpRequest.Header.Set("Accept", protobuf.MediaType+", */*")
 	}
-	response, err := c.httpClient.Do(httpRequest)
+	httpClient := c.httpClient
+	if request.path == "/readyz" {
+		httpClient = c.probeClient
+	}
+	response, err := httpClient.Do(httpRequest)
 	if err != nil {
 		if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {
 			urlErr.URL, _, _ = strings.Cut(urlErr.URL, "?") // The query of a look-up has up to 6 KB of IDs.

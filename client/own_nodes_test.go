@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,4 +96,27 @@ func TestStaleHeartbeatsFailOverAndMissingMemosAreMarked(t *testing.T) {
 		assertEqual(t, "event and is_memo_unreadable", fmt.Sprint(client.EventCredit, true), fmt.Sprint(event.Event, event.IsMemoUnreadable))
 	}
 	assertEqual(t, "is_memo_unreadable at the own node", false, readFirstEvent(ctx, ledger.Nodes[1].Client, client.EventQuery{}).IsMemoUnreadable)
+}
+
+func TestProbeDoesNotWaitBehindARequestOnOneHTTP2Connection(t *testing.T) {
+	t.Parallel()
+	probeAddresses := make(chan string, 1)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(client.CheckpointSlotHeader, "7")
+		if request.URL.Path == "/readyz" {
+			select {
+			case probeAddresses <- request.RemoteAddr:
+			default:
+			}
+			return
+		}
+		assertEqual(t, "the probe shares the request's connection", false, <-probeAddresses == request.RemoteAddr)
+		fmt.Fprint(writer, `{"status":"final"}`)
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	endpoint := client.Endpoint{URL: server.URL}
+	node := must(client.New(client.Config{Node: endpoint, SecondaryNodes: []client.Endpoint{endpoint}, HTTPClient: server.Client()}))
+	must(node.SubmitTransfer(t.Context(), newTransfer(""), wait))
 }
