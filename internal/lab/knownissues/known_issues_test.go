@@ -22,19 +22,40 @@ type reproducer struct {
 	findViolation        func(config simulator.Config, result simulator.Result) string
 }
 
-var issueRowPattern = regexp.MustCompile("(?m)^\\| `([a-z0-9-]+)` \\|")
+var (
+	issueCellPattern = regexp.MustCompile(`(?m)^\|([^|]*)\|`)
+	issueNamePattern = regexp.MustCompile("`([a-z0-9-]+)`")
+)
 
-// A row whose name is followed by a note, such as "(no test)", has no reproducer here.
-func TestReadmeNamesEachReproducer(t *testing.T) {
+// listTestedIssues returns the names in the first column of the README's known issues, up to the words "no test" in each row.
+func listTestedIssues(t *testing.T) (names []string) {
 	readme, err := os.ReadFile("../../../README.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	var actual []string
-	for _, match := range issueRowPattern.FindAllStringSubmatch(section, -1) {
-		actual = append(actual, match[1])
+	for _, cell := range issueCellPattern.FindAllStringSubmatch(section, -1) {
+		tested, _, _ := strings.Cut(cell[1], "No test:")
+		if strings.Contains(tested, "(no test)") {
+			continue
+		}
+		for _, match := range issueNamePattern.FindAllStringSubmatch(tested, -1) {
+			names = append(names, match[1])
+		}
 	}
-	require.ElementsMatch(t, slices.AppendSeq(slices.Collect(maps.Keys(reproducers)), maps.Keys(apiReproducers)), actual)
+	return names
+}
+
+func hasGoReproducer(name string) bool {
+	_, isSimulated := reproducers[name]
+	return isSimulated || apiReproducers[name] != nil
+}
+
+func TestReadmeNamesEachReproducer(t *testing.T) {
+	names := listTestedIssues(t)
+	require.Subset(t, names, slices.AppendSeq(slices.Collect(maps.Keys(reproducers)), maps.Keys(apiReproducers)))
+	for _, name := range names {
+		require.True(t, hasGoReproducer(name) || findScript(t, name) != "", "%s has no reproducer", name)
+	}
 }
 
 func TestKnownIssuesStillShow(t *testing.T) {
