@@ -78,9 +78,8 @@ func (s *State) checkUpdate(member protocol.MemberIndex, update *governance.Upda
 		}
 		keys := []protocol.PublicKey{update.MemoKey}
 		stateIndex := slices.IndexFunc(states, func(state *State) bool { return state.getNodeName() == nodeName })
-		// A secondary whose keys are both replaced is a new machine, which cannot run yet, unless it runs at the same address.
-		isReplaced := number > 0 && update.IdentityKey != (protocol.PublicKey{}) && update.ConsensusKey != (protocol.PublicKey{}) &&
-			(stateIndex < 0 || update.Address != "")
+		// A new machine cannot run yet. Only 'keygen secondary' gives both keys with an address.
+		isReplaced := number > 0 && update.IdentityKey != (protocol.PublicKey{}) && update.ConsensusKey != (protocol.PublicKey{}) && update.Address != ""
 		if number == update.Secondary && !isReplaced {
 			keys = append(keys, update.IdentityKey, update.ConsensusKey)
 		}

@@ -24,7 +24,10 @@ func TestRotationOfBothKeysOfARunningSecondaryNeedsThemLoaded(t *testing.T) {
 	rotation := governance.Update{Secondary: 1, IdentityKey: protocol.PublicKey{3}, ConsensusKey: protocol.PublicKey{4}}
 	secondary := client.GovernanceNode{Member: "member-000", Secondary: "member-000/1"}
 	require.ErrorContains(t, checkUpdateAt(secondary, rotation), "has not loaded")
-	require.NoError(t, checkUpdateAt(client.GovernanceNode{Member: "member-000"}, rotation), "a replacement cannot run yet")
+	primary, replacement := client.GovernanceNode{Member: "member-000"}, rotation
+	require.ErrorContains(t, checkUpdateAt(primary, rotation), "--other-node-state")
+	replacement.Address = "127.0.0.1:1"
+	require.NoError(t, checkUpdateAt(primary, replacement), "a replacement cannot run yet")
 	secondary.Keys = []string{rotation.IdentityKey.String(), rotation.ConsensusKey.String()}
 	require.NoError(t, checkUpdateAt(secondary, rotation))
 }
