@@ -94,9 +94,10 @@ func isRemovedIn(epoch *protocol.Epoch, member protocol.MemberIndex) bool {
 	return int(member) < len(epoch.Members) && epoch.Members[member].State == protocol.MemberRemoved
 }
 
-// isSelfRemoved reports whether this node has executed its removal, and no proven epoch registers it again.
+// isSelfRemoved reports whether this node has executed its removal, needs no more history, and no proven epoch registers it again.
 func (t *Transport) isSelfRemoved() bool {
-	return isRemovedIn(t.config.Network.GetCurrentEpoch(), t.config.Self) && isRemovedIn(t.config.Network.GetPeerEpoch(), t.config.Self)
+	return isRemovedIn(t.config.Network.GetCurrentEpoch(), t.config.Self) && isRemovedIn(t.config.Network.GetPeerEpoch(), t.config.Self) &&
+		(t.config.NeedsHistory == nil || !t.config.NeedsHistory())
 }
 
 // isRemainingOwnNode reports whether node is of this node's member, and is not removed. A removed secondary node hands its attempts to it.

@@ -64,6 +64,8 @@ type Config struct {
 	// Handle runs concurrently for each lane and path of a peer, and owns payload. Blocking is backpressure,
 	// and an error closes the connection. It must return once the context of Run has ended.
 	Handle func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error
+	// NeedsHistory, unless nil, keeps the peers of a node that has executed its removal while it returns true.
+	NeedsHistory func() bool
 	// HandleRemoved replaces Handle for the frames of removed members. If it is nil, they cannot connect.
 	HandleRemoved func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error
 	// IsReplacedKey, unless nil, reports whether a key that no peer has may open a handoff session. HandleHandoff gets its frames.

@@ -317,3 +317,41 @@ func TestFalseClaimHidesNoLostEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestPromotionStartsAHandoverAtTheFormerPrimary(t *testing.T) {
+	runClusterTest(t, true, 0, func(t *testing.T, c *testCluster) {
+		c.setSpaceCritical(true)
+		c.commitBlocks(2)
+		node := c.nodes[0]
+		node.stop()
+		next := *node.Network.GetCurrentEpoch().Configuration
+		former := next.Members[0]
+		next.Number, next.Members = 1, append(slices.Clone(next.Members), new(former.NewSecondary(1, former.Address, former.Keys.Identity, former.Keys.Consensus)))
+		next.Members[0] = new(*former)
+		next.Members[0].Keys.Identity = protocol.PublicKey{1}
+		node.Network.AddEpoch(&next)
+		node.Self = testMemberCount
+		require.EqualValues(t, len(c.entries), node.GetStatus().HandoverEntryCount)
+	})
+}
+
+func TestNewHoldersCompleteEntriesThatTheKeepersMissed(t *testing.T) {
+	runClusterTest(t, true, 0, func(t *testing.T, c *testCluster) {
+		c.setSpaceCritical(true)
+		keepers := ListKeepers(c.fixture.Genesis, c.nodes[0].Network.GetCurrentEpoch(), 0)
+		holder := c.nodes[slices.IndexFunc(c.nodes[:], func(node *testNode) bool { return !slices.Contains(keepers, node.Self) })]
+		require.True(t, holder.Network.GetCurrentEpoch().HasRole(holder.Self))
+		holder.filter = &holder.Self // It was a secondary node then.
+		c.commitBlocks(2)
+		for _, node := range c.nodes {
+			node.isReleased = node != holder
+			c.restartNode(node)
+			require.NoError(t, c.pruneNode(node))
+			node.isReleased = false
+			c.restartNode(node)
+		}
+		c.setSpaceCritical(false)
+		waitForQuiescence()
+		c.requireShares(c.nodes[:]...)
+	})
+}

@@ -134,6 +134,9 @@ func (d *downloader) runStep(ctx context.Context) (hasProgress bool, _ error) {
 		}
 	}
 	if assessed := d.assessment.Load(); assessed != nil {
+		if d.Network.GetCurrentEpoch().HasRole(d.Self) { // The keepers may have missed the cores too.
+			share = d.selectUnconfirmed(d.GetReadableRanges(), d.target).subtractRanges(d.GetWholeRanges()...)
+		}
 		return d.recoverEnvelopes(ctx, share.intersectRanges(Range{0, assessed.settledSize}).subtractRanges(assessed.heldRanges...))
 	}
 	return false, nil

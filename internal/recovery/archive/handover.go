@@ -12,7 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// A handover starts when a node loses the last of its roles, and ends when the keepers have confirmed the entries before that.
+// A handover starts when a node loses the last of its roles, which a promotion of its secondary also causes, and ends when the keepers have confirmed the entries before that.
 // It follows from the stored epochs alone, so it survives a restart of either side.
 
 // handoverEpochs has the numbers of the epochs that the latest handovers began with. Zero means none.
@@ -30,8 +30,9 @@ func (s *Service) findHandoverEpochs(current *protocol.Epoch) *handoverEpochs {
 			break
 		}
 		for _, holder := range previous.Holders {
-			if _, hasRole := slices.BinarySearch(next.Holders, holder); !hasRole {
-				if found.latest = max(found.latest, next.Number); holder == s.Self && !current.HasRole(holder) && !s.isRemoved() {
+			node := findNodeWithKey(next, holder, previous.GetMemberKeys(holder).Identity)
+			if _, hasRole := slices.BinarySearch(next.Holders, node); !hasRole {
+				if found.latest = max(found.latest, next.Number); node == s.Self && !current.HasRole(node) && !s.isRemoved() {
 					found.own = max(found.own, next.Number)
 				}
 			}
@@ -39,6 +40,16 @@ func (s *Service) findHandoverEpochs(current *protocol.Epoch) *handoverEpochs {
 		next = previous
 	}
 	return found
+}
+
+// findNodeWithKey returns the index that the machine of holder has in epoch. A promotion gives it that of a secondary node.
+func findNodeWithKey(epoch *protocol.Epoch, holder protocol.MemberIndex, identityKey protocol.PublicKey) protocol.MemberIndex {
+	for _, node := range epoch.ListNodes(holder) {
+		if epoch.GetMemberKeys(node).Identity == identityKey {
+			return node
+		}
+	}
+	return holder
 }
 
 func (s *Service) isRemoved() bool {

@@ -89,7 +89,7 @@ func (s *Store) ReadEntries(first, end uint64) (entries []ledger.Entry, err erro
 		entries, err = found.readEntries(first, end)
 		return err
 	}, func(end uint64) (err error) {
-		entries, err = s.State.ReadEntries(first, int(end-first))
+		entries, err = s.State.ReadEntryPrefix(first, int(end-first))
 		return err
 	})
 	return entries, err
@@ -136,7 +136,7 @@ func (s *Store) ReadMemberEntries(member protocol.MemberIndex, first, end uint64
 		}
 		return nil
 	}, func(end uint64) (err error) {
-		entries, err = s.State.ReadEntries(first, int(end-first))
+		entries, err = s.State.ReadEntryPrefix(first, int(end-first))
 		coveredEnd = first + uint64(len(entries))
 		entries = slices.DeleteFunc(entries, func(entry ledger.Entry) bool { return !memberhistory.IsParty(member, entry.Operation) })
 		return err
@@ -282,7 +282,7 @@ func (s *Store) copyChunk(directory *chunkDirectory, positions Range, yield func
 	}
 	writer := newChunkWriter(s.Network.GenesisHash, s.State.GetLogFormat(), positions.First, frontier)
 	for writer.End < positions.End && !writer.isFull() {
-		entries, err := s.State.ReadEntries(writer.End, int(min(stepEntryCount, positions.End-writer.End)))
+		entries, err := s.State.ReadEntryPrefix(writer.End, int(min(stepEntryCount, positions.End-writer.End)))
 		if err = errors.Join(err, yield()); err != nil {
 			return err
 		}

@@ -25,6 +25,8 @@ const (
 	maxFallbackDuration = 2 * pageTimeout
 	// stalledRoundCount rounds without progress take 16 s.
 	stalledRoundCount = 6
+	// After uncountedRoundCount rounds without progress, the node asks the counterparties for its entries from before protocol version 4.
+	uncountedRoundCount = 3
 )
 
 // Status is the progress of the backfill.
@@ -81,6 +83,11 @@ func (s *Service) runRound(ctx context.Context, certificate *protocol.Certificat
 	}
 	if err := s.fillGaps(ctx, certificate); err != nil {
 		return err
+	}
+	if s.failedRoundCount.Load() >= uncountedRoundCount && s.State.GetHead().Configuration.IsVersion4() {
+		if err := s.stageUncountedEntries(ctx, certificate); err != nil {
+			return err
+		}
 	}
 	if hadGap && s.State.CountGaps() == 0 { // Whole pages may have made staged entries redundant.
 		if err := s.State.DiscardStagedEntries(0, math.MaxUint64); err != nil {

@@ -56,9 +56,11 @@ func (s *Service) recoverOwnEntries(ctx context.Context, certificate *protocol.C
 // source is a peer during one pass.
 type source struct {
 	node protocol.MemberIndex
-	// semaphore has capacity 1, which keeps the node within the peer's maxPeerRequestCount. It guards hasFailed.
+	// semaphore has capacity 1, which keeps the node within the peer's maxPeerRequestCount. It guards the flags.
 	semaphore chan struct{}
 	hasFailed bool
+	// hasRefused is set once it has lacked the ledger size or the proofs of a request.
+	hasRefused bool
 }
 
 func (s *Service) listSources() (sources []*source) {
@@ -190,6 +192,7 @@ func (p *memberPass) fetchFromSource(ctx context.Context, selected *source, posi
 			LedgerSize: certificate.Checkpoint.LedgerSize, KnownCount: knownCount,
 		})
 		if selected.hasFailed = response == nil; selected.hasFailed || response.NextPosition == 0 {
+			selected.hasRefused = true
 			return false, nil
 		}
 		if err = p.stagePage(response, positions, certificate); errors.Is(err, statestore.ErrInvalidPage) {

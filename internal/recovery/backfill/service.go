@@ -71,11 +71,12 @@ type Service struct {
 	verifiedEntries, falseResponses, incompletePages, droppedRequests, servedBytes prometheus.Counter
 
 	// Only Run uses these. A round is one search for holders with its downloads.
-	isRoundDisputed    bool
-	hasLackedEnvelope  bool
-	disputedRoundCount int // Of the latest rounds that a dispute has left without progress.
-	roundCount         int // Of the rounds that had a certificate.
-	lastStagingRound   int // The last that staged a new entry, or 0.
+	isRoundDisputed     bool
+	hasLackedEnvelope   bool
+	disputedRoundCount  int // Of the latest rounds that a dispute has left without progress.
+	roundCount          int // Of the rounds that had a certificate.
+	lastStagingRound    int // The last that staged a new entry, or 0.
+	isAskedForUncounted map[protocol.MemberIndex]bool
 
 	// GetStatus reads these.
 	missingOwnCount  atomic.Int64
@@ -106,7 +107,7 @@ func NewService(config Config) *Service {
 	}
 	return &Service{
 		Config: config, requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
-		openRequests: map[uint64]openRequest{}, auditPathSemaphore: make(chan struct{}, 1),
+		openRequests: map[uint64]openRequest{}, auditPathSemaphore: make(chan struct{}, 1), isAskedForUncounted: map[protocol.MemberIndex]bool{},
 		verifiedEntries: newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
 		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times the other holders did not confirm."),
 		incompletePages: newCounter("incomplete_pages_total", "Pages that lacked the envelope of one of the member's memos."),
@@ -210,7 +211,10 @@ func (s *Service) RunServer(ctx context.Context) error {
 		case request := <-s.requests:
 			startTime := time.Now()
 			member := s.Network.GetPeerEpoch().GetOwner(request.from)
-			response, err := s.buildResponse(request.Request, member)
+			response, err := &Response{ID: request.ID}, error(nil)
+			if s.isPermitted(request) {
+				response, err = s.buildResponse(request.Request, member)
+			}
 			if errors.Is(err, statestore.ErrCorrupt) || errors.Is(err, syscall.EIO) {
 				return err
 			} else if err != nil { // A lack of descriptors, for example. The peer asks another source.
@@ -228,6 +232,12 @@ func (s *Service) RunServer(ctx context.Context) error {
 			time.Sleep(min(max(pauseRatio*time.Since(startTime), transmissionDuration), maxPauseDuration))
 		}
 	}
+}
+
+// isPermitted reports whether request is from a member, or asks only for the ledger before its sender's removal.
+func (s *Service) isPermitted(request peerRequest) bool {
+	removal, isRemoved := s.State.FindRemoval(request.from)
+	return !isRemoved || max(request.EndPosition, request.LedgerSize) <= removal.Certificate.Checkpoint.LedgerSize
 }
 
 func (s *Service) buildResponse(request *Request, member protocol.MemberIndex) (_ *Response, err error) {

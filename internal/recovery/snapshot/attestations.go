@@ -88,7 +88,13 @@ func (s *Service) collectAttestations(ctx context.Context) error {
 		return signer == s.Self || !isLive
 	})))
 	s.epochs.addStoredTransitions(s.State, s.Network)
-	s.attestations.isComplete = len(s.epochs.countOffers(offers, math.MaxUint64).attestations[s.attestations.snapshot]) >= epoch.Quorum-1
+	attesters := s.epochs.countOffers(offers, math.MaxUint64).attestations
+	s.attestations.isComplete = len(attesters[s.attestations.snapshot]) >= epoch.Quorum-1
+	for _, snapshot := range s.GetSnapshots() {
+		if len(attesters[snapshot]) >= epoch.Quorum-1 {
+			s.attestedHeight = max(s.attestedHeight, snapshot.Height)
+		}
+	}
 	return durablefile.ReplaceFrame(s.Directory.FS, s.Directory.getPath(attestationsFileName), encodeSignerOffers(offers))
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // Limits of serving. A request beyond a queue limit is dropped and counted.
@@ -50,7 +51,7 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 	if err != nil {
 		return err
 	}
-	if messageType == typeOfferRequest {
+	if _, isRemoved := s.State.FindRemoval(from); messageType == typeOfferRequest && !isRemoved {
 		s.Send(protocol.NewEnvelope(from, s.getOwnOffer()))
 		return nil
 	}
@@ -121,7 +122,7 @@ func (s *Service) RunServer(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case request := <-s.requests:
-			response, sizeBytes := s.buildResponse(request.message)
+			response, sizeBytes := s.buildResponse(request)
 			s.mutex.Lock()
 			s.requestCounts[request.from]--
 			s.mutex.Unlock()
@@ -132,16 +133,22 @@ func (s *Service) RunServer(ctx context.Context) error {
 	}
 }
 
-func (s *Service) buildResponse(request protocol.Message) (_ protocol.Message, sizeBytes int) {
-	if request, isChunk := request.(*ChunkRequest); isChunk {
+func (s *Service) buildResponse(request peerRequest) (_ protocol.Message, sizeBytes int) {
+	if removal, isRemoved := s.State.FindRemoval(request.from); isRemoved {
+		return s.buildRemovalResponse(request.message, removal)
+	}
+	if request, isChunk := request.message.(*ChunkRequest); isChunk {
 		data, _ := s.Directory.readChunk(request.Hash) // Another peer has an absent or damaged chunk.
 		if request.Hash == attestationsHash {
 			data = s.Directory.readAttestations()
 		}
 		return &ChunkResponse{Hash: request.Hash, Data: data}, len(data)
 	}
-	transitions := s.State.GetTransitions()
-	transitions = transitions[min(len(transitions), int(request.(*TransitionRequest).Epoch)):]
+	return buildTransitionResponse(s.State.GetTransitions(), request.message.(*TransitionRequest))
+}
+
+func buildTransitionResponse(transitions []statestore.Transition, request *TransitionRequest) (_ protocol.Message, sizeBytes int) {
+	transitions = transitions[min(len(transitions), int(request.Epoch)):]
 	response := &TransitionResponse{}
 	for _, transition := range transitions[:min(len(transitions), maxTransitionCount)] {
 		response.Transitions = append(response.Transitions, encodeTransition(transition))

@@ -20,8 +20,6 @@ const (
 	// probeCount is the number of signers asked until one has a useful snapshot. It keeps a stall of
 	// finality, in which every node's head is old, from causing all-to-all traffic.
 	probeCount = 2
-	// heightCostEntries is the cost of replaying an empty chain block, in entries.
-	heightCostEntries = 20
 )
 
 // joinState is what decides between a replay and a snapshot.
@@ -55,13 +53,16 @@ func (s *Service) isHeadOld() bool {
 func (s *Service) isReplayLong(snapshot Descriptor) bool {
 	head := s.State.GetHead()
 	return s.join.isJoining && snapshot.Height > head.Height &&
-		snapshot.Checkpoint.LedgerSize-head.Checkpoint.LedgerSize+heightCostEntries*(snapshot.Height-head.Height) > s.MaxReplayEntryCount
+		(snapshot.Checkpoint.LedgerSize-head.Checkpoint.LedgerSize > s.MaxReplayEntryCount || s.MaxReplayEntryCount == 0)
 }
 
 func (s *Service) hasUsefulOffer(offers map[protocol.MemberIndex]*Offer) bool {
 	isStuck := time.Since(s.join.advancedAt) >= contestedPrunedTimeout
 	for _, offer := range offers {
 		if len(offer.Snapshots) == 0 {
+			if offer.BaseHeight > s.join.headHeight && offer.Epoch > s.Network.GetPeerEpoch().Number { // That epoch may have removed this member.
+				return true
+			}
 			continue
 		}
 		latest := offer.Snapshots[len(offer.Snapshots)-1]
@@ -77,6 +78,7 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	join := &s.join
 	if height := s.State.GetHead().Height; height != join.headHeight {
 		join.headHeight, join.advancedAt, join.outrunAt = height, time.Now(), time.Time{}
+		s.unattestedWarning.Store(nil)
 	}
 	if time.Since(join.undecidedSince) > decisionTimeout {
 		s.isUndecided.Store(false)
@@ -104,16 +106,24 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	if s.conflicts.err != nil {
 		return s.conflicts.err
 	}
-	if s.epochs.network.GetCurrentEpoch().Number < s.Network.GetPeerEpoch().Number {
+	removal, isRemoved := s.findOwnRemoval()
+	if s.epochs.network.GetCurrentEpoch().Number < s.Network.GetPeerEpoch().Number && !isRemoved {
 		return nil // Earlier signers may since have lost their keys.
 	}
 	attested := s.epochs.countOffers(offers, join.headHeight)
+	if accepted, isAccepted := s.selectAcceptedSnapshot(attested); isAccepted {
+		return s.joinFrom(ctx, accepted)
+	}
+	s.updateUnattestedWarning(attested)
 	if len(attested.attesters) == 0 {
 		join.outrunAt = time.Time{}
 	} else if join.outrunAt.IsZero() {
 		join.outrunAt = time.Now()
 	}
 	if len(attested.attesters) > 0 && (s.isReplayLong(attested.snapshot) || s.isHistoryUnavailable(attested)) {
+		if isRemoved && attested.snapshot.Checkpoint == removal { // No later epoch concerns this node.
+			return s.joinUnlessReplayable(ctx, attested)
+		}
 		confirmed, isConfirmed := s.confirmSnapshot(ctx, offers, attested, join.headHeight)
 		if !isConfirmed {
 			return nil

@@ -34,6 +34,21 @@ func (s *Service) GetPruningError() error {
 	return nil
 }
 
+// pruneAttestedHistory is pruneHistory, except that a signer waits until a quorum has attested one of its snapshots.
+func (s *Service) pruneAttestedHistory(ctx context.Context) error {
+	snapshots, isSigner := s.GetSnapshots(), s.Network.GetCurrentEpoch().IsSigner(s.Self)
+	var err error
+	if !isSigner || len(snapshots) == 0 || s.attestedHeight >= snapshots[0].Height || s.snapshotError != nil {
+		err = s.pruneHistory(ctx)
+	} else {
+		s.pruningError.Store(nil)
+	}
+	if state := &s.attestations; isSigner && s.Retention > 0 && !state.isComplete && state.interval == maxAttestationInterval && s.GetPruningError() == nil {
+		s.pruningError.Store(new(fmt.Errorf("fewer than a quorum of the signers attest the snapshot at height %d: ask their operators for their status", state.snapshot.Height)))
+	}
+	return err
+}
+
 // pruneHistory prunes at the pace of background work. It stops early for a waiting capture.
 func (s *Service) pruneHistory(ctx context.Context) error {
 	err := s.PruneWhile(func() bool { return len(s.State.GetCaptures()) == 0 }, newPacer(ctx))

@@ -41,6 +41,8 @@ type Settings struct {
 	Retention time.Duration
 	// MaxReplayEntryCount is the longest history that a node with an empty state prefers to a snapshot.
 	MaxReplayEntryCount uint64
+	// AcceptedManifest, unless zero, names a snapshot that the node installs on the word of one signer.
+	AcceptedManifest protocol.Hash
 	// EpochsFileTime is when the epochs file was exported, or zero if the operator has not stated it.
 	EpochsFileTime time.Time
 }
@@ -79,6 +81,9 @@ type Service struct {
 	pruningError atomic.Pointer[error]
 	// snapshotError is the result of the latest attempt to take a snapshot. Only Run uses it.
 	snapshotError error
+	// attestedHeight is that of the latest own snapshot that a quorum has attested in this run. Only Run uses it.
+	attestedHeight    uint64
+	unattestedWarning atomic.Pointer[string]
 
 	epochs                       epochChain
 	join                         joinState
@@ -152,7 +157,7 @@ func (s *Service) Run(ctx context.Context) error {
 		if errors.Is(err, ErrStateDiverged) {
 			return err
 		}
-		if timeout, err = maintenanceInterval, errors.Join(err, s.collectAttestationsIfDue(ctx), s.scrubKeyChunks(ctx), s.pruneHistory(ctx)); err != nil && ctx.Err() == nil {
+		if timeout, err = maintenanceInterval, errors.Join(err, s.collectAttestationsIfDue(ctx), s.scrubKeyChunks(ctx), s.pruneAttestedHistory(ctx)); err != nil && ctx.Err() == nil {
 			s.Logger.Error("snapshot or pruning work failed, and is repeated later", "error", err)
 			s.metrics.failures.Inc()
 			timeout = failureBackoff

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -62,17 +63,34 @@ func (s *Service) takeSnapshot(ctx context.Context, capture *statestore.Capture)
 	if len(descriptors) > 0 && capture.Height <= descriptors[len(descriptors)-1].Height {
 		return nil // The capture waited while replaceLostSnapshots downloaded this height or a later one.
 	}
+	keepsRemoval := capture.IsRemoval && capture.Configuration.IsSigner(s.Self)
+	if !capture.IsSnapshotPoint && !keepsRemoval {
+		return nil
+	}
 	writer := &chunkWriter{ctx: ctx, directory: s.Directory, yield: newPacer(ctx)}
 	content, err := s.writeContent(writer, capture)
-	if err == nil {
+	if err == nil && keepsRemoval {
+		err = s.keepRemovalSnapshot(ctx, capture, *content)
+	}
+	if err == nil && capture.IsSnapshotPoint {
 		descriptor := Descriptor{writer.writeChunk(content.appendTo(nil)), capture.Height, capture.Configuration.Number, capture.Checkpoint}
 		if err = writer.err; err == nil {
-			descriptors = append(slices.Clone(descriptors[max(0, len(descriptors)+1-keptSnapshotCount):]), descriptor)
+			descriptors = append(s.selectPreviousSnapshots(descriptors), descriptor)
 			s.snapshots.Store(&descriptors)
 			s.Logger.Info("took a snapshot", "height", capture.Height, "ledger_size", capture.Checkpoint.LedgerSize, "manifest", descriptor.Manifest, "duration", time.Since(startTime))
 		}
 	}
 	return errors.Join(err, s.Directory.keepSnapshots(descriptors))
+}
+
+// selectPreviousSnapshots returns those of descriptors that stay beside a new snapshot. A signer keeps the latest that a quorum has
+// attested, and so the blocks after it, because a signer that returns in a stall can install no other.
+func (s *Service) selectPreviousSnapshots(descriptors []Descriptor) []Descriptor {
+	index := slices.IndexFunc(descriptors, func(snapshot Descriptor) bool { return snapshot.Height == s.attestedHeight })
+	if index < 0 || !s.Network.GetCurrentEpoch().IsSigner(s.Self) {
+		index = max(0, len(descriptors)+1-keptSnapshotCount)
+	}
+	return slices.Clone(descriptors[index:min(len(descriptors), index+keptSnapshotCount-1)])
 }
 
 // writeContent writes the accounts first, because the capture holds memory until they are read.
@@ -104,8 +122,10 @@ func (s *Service) writeContent(w *chunkWriter, capture *statestore.Capture) (*ma
 		return nil, err
 	}
 	content.records = w.flushBuffer(content.records, 1)
-	content.keys, err = s.writeKeys(w, capture)
-	return content, err
+	if capture.IsSnapshotPoint {
+		content.keys, err = s.writeKeys(w, capture)
+	}
+	return content, cmp.Or(err, w.err)
 }
 
 // writeKeys returns the chunks of the duplicate window, and writes those after the previous snapshot.

@@ -8,6 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
@@ -51,6 +52,14 @@ func (s *queryService) proveArchivedLastEntry(request *http.Request, cause error
 		return receiptbuilder.Evidence{}, cause
 	}
 	return receiptbuilder.Evidence{Entry: proof.Entry, InclusionPath: proof.InclusionPath, Certificate: proof.Certificate}, nil
+}
+
+// proveConsistency is Store.ProveConsistency for pruned sizes too.
+func (s *queryService) proveConsistency(ctx context.Context, oldSize, newSize uint64) ([]protocol.Hash, error) {
+	if s.Archive == nil {
+		return s.Store.ProveConsistency(oldSize, newSize)
+	}
+	return s.Archive.ProveConsistency(ctx, oldSize, newSize)
 }
 
 func (s *queryService) describeArchive() *client.ArchiveStatus {

@@ -31,6 +31,11 @@ func (s *queryService) readLedger(writer http.ResponseWriter, request *http.Requ
 	if err := s.checkRangeIsAvailable(request.Context(), from, end); err != nil {
 		return err // A later error could only abort the response.
 	}
+	if !omitMemos && !isBinary {
+		if err := s.checkLedgerMemos(request.Context(), from, end); err != nil {
+			return err
+		}
+	}
 	stream := newResponseStream(writer, binaryContentType)
 	appendEntry := func(entry ledger.Entry) error {
 		stream.Write(ledger.AppendEntryCore(stream.AvailableBuffer(), entry))
@@ -127,7 +132,7 @@ func (s *queryService) getConsistencyProof(writer http.ResponseWriter, request *
 		problem.Field, problem.IsRetryable, problem.Checkpoint = "new_size", true, &proof.Checkpoint
 		return problem
 	}
-	hashes, err := s.Store.ProveConsistency(proof.OldSize, proof.NewSize)
+	hashes, err := s.proveConsistency(request.Context(), proof.OldSize, proof.NewSize)
 	if err != nil {
 		return err
 	}

@@ -186,7 +186,7 @@ func (s *queryService) proveRequestedEntry(request *http.Request) (evidence rece
 		problem.IsRetryable = !state.Status.IsTerminal()
 		return evidence, options, problem
 	}
-	evidence, err = s.proveState(state)
+	evidence, err = s.proveState(request.Context(), state)
 	return evidence, options, err
 }
 

@@ -172,28 +172,64 @@ func (s *queryService) listReservations(writer http.ResponseWriter, request *htt
 	})
 }
 
-// proveState returns the evidence for the receipt of state, with the decision of a decided transfer.
-func (s *queryService) proveState(state outbox.State) (evidence receiptbuilder.Evidence, _ error) {
-	lastPosition := state.Position
+// proveState returns the evidence for the receipt of state, with the decision of a decided transfer. It prefers the latest checkpoint,
+// since the keys of an earlier one may be retired, and asks the peers for the audit paths that this needs.
+func (s *queryService) proveState(ctx context.Context, state outbox.State) (receiptbuilder.Evidence, error) {
+	entries := []ledger.Entry{convertToEntry(state)}
 	if state.Status == outbox.StatusReserved {
 		reservation, err := s.Store.FindDecision(state.Operation, state.Position)
 		if err != nil {
-			return evidence, err
+			return receiptbuilder.Evidence{}, err
 		}
 		if reservation.Decision != nil {
-			lastPosition = reservation.Decision.Position
+			entries = append(entries, *reservation.Decision)
 		}
 	}
-	proof, err := s.Store.ProveEntry(lastPosition)
-	evidence = receiptbuilder.Evidence{Entry: proof.Entry, InclusionPath: proof.InclusionPath, Certificate: proof.Certificate}
-	if err != nil || lastPosition == state.Position {
-		return evidence, err
+	last, err := s.Store.ProveEntry(entries[len(entries)-1].Position)
+	if err != nil {
+		return receiptbuilder.Evidence{}, err
 	}
-	ledgerSize := proof.Certificate.Checkpoint.LedgerSize
-	evidence.Decision = &protocol.EntryProof{Operation: *proof.Entry.Operation, Position: lastPosition, LeafSlot: proof.Entry.Slot,
-		LedgerSize: ledgerSize, InclusionPath: proof.InclusionPath}
-	evidence.Entry = convertToEntry(state)
-	evidence.InclusionPath, err = s.Store.ProveHeldEntry(state.Position, ledgerSize)
+	entries[len(entries)-1] = last.Entry
+	head := s.Store.GetHead()
+	stored, storedErr := s.buildEvidence(entries, last)
+	isCurrent := last.Certificate != nil && last.Certificate.View.Epoch == head.Configuration.Number
+	if (storedErr == nil && isCurrent) || (storedErr != nil && !statestore.IsPruned(storedErr)) || head.Certificate == nil {
+		return stored, storedErr
+	}
+	ctx, cancel := context.WithTimeout(ctx, auditPathWaitTimeout)
+	defer cancel()
+	for _, entry := range entries {
+		if _, err := s.Store.ProveInHead(entry); statestore.IsPruned(err) && memberhistory.IsParty(s.Self, entry.Operation) {
+			if err := s.Node.FetchAuditPath(ctx, entry); err != nil && ctx.Err() == nil {
+				return stored, err
+			}
+		}
+	}
+	last.Certificate = s.Store.GetHead().Certificate
+	if last.InclusionPath, err = s.Store.ProveHeldEntry(last.Entry.Position, last.Certificate.Checkpoint.LedgerSize); err == nil {
+		var latest receiptbuilder.Evidence
+		if latest, err = s.buildEvidence(entries, last); err == nil {
+			return latest, nil
+		}
+	}
+	if !statestore.IsPruned(err) {
+		return stored, err
+	} else if storedErr != nil && ctx.Err() != nil {
+		return stored, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the node is still fetching the audit path from its peers; repeat the request")
+	}
+	return stored, storedErr
+}
+
+// buildEvidence returns the evidence for entries, which are an operation and maybe its decision, in the checkpoint of the last one's proof.
+func (s *queryService) buildEvidence(entries []ledger.Entry, last statestore.EntryProof) (evidence receiptbuilder.Evidence, err error) {
+	evidence = receiptbuilder.Evidence{Entry: entries[0], InclusionPath: last.InclusionPath, Certificate: last.Certificate}
+	if len(entries) == 1 {
+		return evidence, nil
+	}
+	ledgerSize := last.Certificate.Checkpoint.LedgerSize
+	evidence.Decision = &protocol.EntryProof{Operation: *last.Entry.Operation, Position: last.Entry.Position, LeafSlot: last.Entry.Slot,
+		LedgerSize: ledgerSize, InclusionPath: last.InclusionPath}
+	evidence.InclusionPath, err = s.Store.ProveHeldEntry(entries[0].Position, ledgerSize)
 	return evidence, err
 }
 

@@ -29,6 +29,9 @@ func (s *queryService) streamStatementMessage(request *http.Request, writer http
 		statement, err = s.describeStatementMessage(account, &query)
 		return err
 	})
+	if err == nil {
+		err = s.checkStatementMemos(request.Context(), account, query)
+	}
 	if err != nil {
 		return err
 	}

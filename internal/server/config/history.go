@@ -28,6 +28,11 @@ func (r *resolver) resolveArchive(f *File) bool {
 // resolveHistory validates the history section. genesis is nil if it could not be read.
 func (r *resolver) resolveHistory(f *File, genesis *protocol.Genesis) snapshot.Settings {
 	settings := snapshot.Settings{MaxReplayEntryCount: f.History.MaxReplayEntries}
+	if f.History.AcceptedSnapshot != "" {
+		if err := settings.AcceptedManifest.UnmarshalText([]byte(f.History.AcceptedSnapshot)); err != nil {
+			r.recordError("history.accepted_snapshot", err)
+		}
+	}
 	if f.History.Retention == RetainAll || genesis == nil {
 		return settings
 	}

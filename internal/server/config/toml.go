@@ -68,6 +68,7 @@ type File struct {
 		Retention              string `toml:"retention"`
 		Archive                string `toml:"archive"`
 		MaxReplayEntries       uint64 `toml:"max_replay_entries"`
+		AcceptedSnapshot       string `toml:"accepted_snapshot"`
 		AcceptsUnverifiableIDs bool   `toml:"accept_unverifiable_ids"`
 		MaxIDFilterMiB         int    `toml:"max_id_filter_mib"`
 	} `toml:"history"`

@@ -96,7 +96,7 @@ func (n *node) restrictOutdatedStatus(now time.Time, status consensus.Status) co
 		status.State = consensus.StateSyncing
 		status.Reason = "the data directory is new, restored or copied, and too few signers confirm that its checkpoint is the last one; " + status.Reason
 	}
-	return status
+	return n.describeRemovedStatus(status)
 }
 
 // hasLastCheckpointOfStall reports whether more than a third of the signers vote and hold no later checkpoint than this node.

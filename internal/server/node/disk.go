@@ -7,6 +7,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/diskmonitor"
 )
 
+// minReservedArchiveEntryCount entries take up to about diskmonitor.MinReserveSizeBytes.
+const minReservedArchiveEntryCount = 1 << 12
+
 // openDiskMonitor releases the reserve of a full disk for the pruning in openSnapshots.
 func (n *node) openDiskMonitor() error {
 	n.disk = &diskmonitor.Monitor{FS: n.fileSystem, Directory: n.DataDirectory, Logger: n.Logger}
@@ -17,7 +20,18 @@ func (n *node) openDiskMonitor() error {
 }
 
 func (n *node) runDiskMonitor(ctx context.Context) error {
-	return n.disk.Run(ctx, []string{lockFileName, blocksDirectoryName, stateDirectoryName, outboxDirectoryName}, n.blocks.HasSealedSegment)
+	return n.disk.Run(ctx, []string{lockFileName, blocksDirectoryName, stateDirectoryName, outboxDirectoryName}, n.getReserveSizeBytes)
+}
+
+// getReserveSizeBytes returns the space that a start on a full disk needs to delete what the node can.
+func (n *node) getReserveSizeBytes() int64 {
+	switch {
+	case n.blocks.HasSealedSegment():
+		return diskmonitor.ReserveSizeBytes
+	case n.archive.CountChunkEntries() >= minReservedArchiveEntryCount:
+		return diskmonitor.MinReserveSizeBytes
+	}
+	return 0
 }
 
 // checkIsRunning returns context.Canceled once the node is asked to stop.
@@ -36,6 +50,9 @@ func (n *node) listStorageWarnings() (warnings []string) {
 		warnings = append(warnings, warning)
 	}
 	warnings = append(warnings, n.archive.ListWarnings()...)
+	if warning := n.snapshots.GetUnattestedWarning(); warning != "" {
+		warnings = append(warnings, warning)
+	}
 	if err := n.snapshots.GetPruningError(); err != nil {
 		warnings = append(warnings, fmt.Sprintf("history beyond the retention period is not being deleted: %v", err))
 	}

@@ -233,6 +233,7 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 func (n *node) newTransportConfig() transport.Config {
 	return transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
+		NeedsHistory:         func() bool { return n.state.CountGaps() > 0 },
 		AllowsDatagrams:      n.selectDatagramFilter(),
 		OptionalMessageTypes: optionalMessageTypes, IsReplacedKey: n.isReplacedKey, HandleHandoff: n.handleReplacedNodeFrame,
 		Dial: n.Hooks.Dial, WrapListener: n.Hooks.WrapListener, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,

@@ -71,7 +71,8 @@ func addRecoveryStep(err error, dataDirectory string) error {
 	case isDiskFull(err) && isSyncFailure(err):
 		return diskError{fmt.Errorf("%w; free space on the disk of %s or in its storage pool and reboot, then start the node again", err, dataDirectory)}
 	case isDiskFull(err):
-		return diskError{fmt.Errorf("%w; free space on the disk of %s or shorten history.retention with history.archive = \"share\", then start the node again", err, dataDirectory)}
+		return diskError{fmt.Errorf("%w; free space on the disk of %s or shorten history.retention with history.archive = \"share\", then start the node again; "+
+			"if those are set already, the node must keep what remains, and only more space helps", err, dataDirectory)}
 	case errors.Is(err, syscall.EROFS) && !isDeviceFailure(err):
 		return diskError{fmt.Errorf("%w; check that data_directory is right, and that the service may write to %s (ReadWritePaths of the systemd unit); "+
 			"if so, repair or replace its disk and reboot, then start the node again", err, dataDirectory)}

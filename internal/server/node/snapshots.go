@@ -71,13 +71,23 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	if n.disk.IsSpaceCritical() {
 		err = errors.Join(n.archive.DeleteSurplus(), n.snapshots.PruneBeforeCommits(n.disk.IsSpaceCritical, n.checkIsRunning))
 	}
+	reserveSizeBytes := n.getReserveSizeBytes()
 	if errors.Is(err, context.Canceled) {
 		err = nil // Every component stops as soon as it runs.
 	} else if errors.Is(err, diskmonitor.ErrOnlyReserveLeft) {
 		n.Logger.Warn("pruning stopped at entries that this node must keep, or that their keepers have not confirmed: enlarge the disk", "error", err)
-		err = nil
+		if err = nil; n.isKeeperOfOldestEntry() { // No later start can delete them either, so the reserve serves better to keep the node running.
+			reserveSizeBytes = min(reserveSizeBytes, diskmonitor.MinReserveSizeBytes)
+		}
 	}
-	return errors.Join(err, n.disk.RestoreReserve())
+	return errors.Join(err, n.disk.RestoreReserve(reserveSizeBytes))
+}
+
+func (n *node) isKeeperOfOldestEntry() bool {
+	for first := range n.state.IterateHeldRanges() {
+		return n.archive.IsKeeper(first)
+	}
+	return false
 }
 
 // FetchAuditPath implements api.NodeView.

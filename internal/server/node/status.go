@@ -151,7 +151,7 @@ func (n *node) GetStatus() api.NodeStatus {
 		}
 	}
 	// Until it reaches the proven end of its epoch, the node's ledger may be the work of retired keys.
-	if proven := n.network.GetProvenEpochs(); proven != nil && proven.Last.Number > snapshot.epoch.Number && report.State != client.NodeSyncing {
+	if proven := n.network.GetProvenEpochs(); proven != nil && proven.Last.Number > snapshot.epoch.Number && report.State != client.NodeSyncing && !n.isMemberRemovedIn(snapshot.epoch) {
 		report.State, report.IsRefusingSubmissions = client.NodeSyncing, true
 		report.Reason = strings.TrimSuffix(fmt.Sprintf("catching up from epoch %d to epoch %d; %s", snapshot.epoch.Number, proven.Last.Number, report.Reason), "; ")
 	}

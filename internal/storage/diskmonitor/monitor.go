@@ -28,6 +28,8 @@ const (
 	reserveFileName = "reserve"
 	// ReserveSizeBytes covers opening the stores and the pruning steps up to the first deleted segment.
 	ReserveSizeBytes = 128 << 20
+	// MinReserveSizeBytes covers only opening the stores, after which surplus files of the archive can be deleted.
+	MinReserveSizeBytes = 16 << 20
 )
 
 // ErrRemoved reports that a watched path was deleted or replaced.
@@ -50,6 +52,8 @@ type Monitor struct {
 	warning                  atomic.Pointer[string]
 	olderSample, newerSample sample
 	isReserveReleased        bool
+	// isReserveReduced is set once the node runs on space that was its reserve.
+	isReserveReduced bool
 }
 
 // GetWarning describes a lack of space, or returns "".
@@ -76,18 +80,18 @@ func (m *Monitor) ReleaseReserve() error {
 	return err
 }
 
-// RestoreReserve allocates a released reserve again, so that only pruning ever uses it. It fails if the disk is still full.
-func (m *Monitor) RestoreReserve() error {
+// RestoreReserve allocates sizeBytes of a released reserve again, so that only pruning ever uses them. It fails if the disk is still full.
+func (m *Monitor) RestoreReserve(sizeBytes int64) error {
 	if !m.isReserveReleased {
 		return nil
 	}
-	m.isReserveReleased = false
-	return m.allocateReserve()
+	m.isReserveReleased, m.isReserveReduced = false, sizeBytes < ReserveSizeBytes
+	return m.allocateReserve(sizeBytes)
 }
 
-// CheckSpaceBeyondReserve returns ErrOnlyReserveLeft if a file of ReserveSizeBytes would use the space of a released reserve.
+// CheckSpaceBeyondReserve returns ErrOnlyReserveLeft if a file of ReserveSizeBytes would use the space of a released or reduced reserve.
 func (m *Monitor) CheckSpaceBeyondReserve() error {
-	if !m.isReserveReleased {
+	if !m.isReserveReleased && !m.isReserveReduced {
 		return nil
 	}
 	usage, err := m.FS.GetDiskUsage(m.Directory)
@@ -97,33 +101,46 @@ func (m *Monitor) CheckSpaceBeyondReserve() error {
 	return err
 }
 
-func (m *Monitor) allocateReserve() error {
+// selectReserveSize returns as much of neededBytes as the disk can spare.
+func (m *Monitor) selectReserveSize(neededBytes int64) int64 {
+	if !m.IsSpaceCritical() {
+		return neededBytes
+	} else if usage, err := m.FS.GetDiskUsage(m.Directory); err == nil && usage.AvailBytes >= 2*MinReserveSizeBytes {
+		return min(neededBytes, MinReserveSizeBytes)
+	}
+	return 0
+}
+
+func (m *Monitor) allocateReserve(sizeBytes int64) error {
+	if sizeBytes == 0 {
+		return nil
+	}
 	file, err := m.FS.OpenReadWrite(filepath.Join(m.Directory, reserveFileName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Preallocate(0, ReserveSizeBytes), file.Close()); err != nil {
-		return fmt.Errorf("reserve %d MiB in %s: %w", ReserveSizeBytes>>20, m.Directory, err)
+	if err := errors.Join(file.Preallocate(0, sizeBytes), file.Close()); err != nil {
+		return fmt.Errorf("reserve %d MiB in %s: %w", sizeBytes>>20, m.Directory, err)
 	}
 	return nil
 }
 
 // Run returns nil when ctx ends, or ErrRemoved once one of the directory's entries watchedNames is not
-// the file that it was at the call. It allocates the reserve once needsReserve holds and space allows.
-func (m *Monitor) Run(ctx context.Context, watchedNames []string, needsReserve func() bool) error {
+// the file that it was at the call. It enlarges the reserve to the result of getNeededBytes, as far as space allows.
+func (m *Monitor) Run(ctx context.Context, watchedNames []string, getNeededBytes func() int64) error {
 	originals := map[string]os.FileInfo{}
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	for hasReserve := false; ; {
+	for reservedBytes := int64(0); ; {
 		for _, name := range watchedNames {
 			if err := checkFileIsUnchanged(filepath.Join(m.Directory, name), originals); err != nil {
 				return err
 			}
 		}
 		m.updateWarning(time.Now())
-		if !hasReserve && needsReserve() && !m.IsSpaceCritical() {
-			hasReserve = true
-			if err := m.allocateReserve(); err != nil {
+		if sizeBytes := m.selectReserveSize(getNeededBytes()); sizeBytes > reservedBytes {
+			reservedBytes = sizeBytes
+			if err := m.allocateReserve(sizeBytes); err != nil {
 				m.Logger.Warn("no space is reserved for pruning on a full disk", "error", err)
 			}
 		}

@@ -43,9 +43,9 @@ func TestReplacedEntryEndsTheMonitor(t *testing.T) {
 	monitor := Monitor{FS: vfs.Default, Directory: t.TempDir()}
 	path := filepath.Join(monitor.Directory, "state")
 	setupErr := os.Mkdir(path, 0o700)
-	err := monitor.Run(t.Context(), []string{"state"}, func() bool {
+	err := monitor.Run(t.Context(), []string{"state"}, func() int64 {
 		setupErr = errors.Join(setupErr, os.Rename(path, path+".old"), os.Mkdir(path, 0o700))
-		return false
+		return 0
 	})
 	if setupErr != nil || !errors.Is(err, ErrRemoved) {
 		t.Fatalf("expected ErrRemoved, actual %v with setup error %v", err, setupErr)
@@ -68,11 +68,33 @@ func TestReserveOccupiesSpaceUntilItIsReleased(t *testing.T) {
 			t.Fatalf("has a reserve: expected %t, actual %t with error %v", expected, actual, err)
 		}
 	}
-	requireReserve(false, monitor.Run(ctx, nil, func() bool { return true }))
-	requireReserve(false, errors.Join(monitor.ReleaseReserve(), monitor.RestoreReserve()))
+	requireReserve(false, monitor.Run(ctx, nil, func() int64 { return ReserveSizeBytes }))
+	requireReserve(false, errors.Join(monitor.ReleaseReserve(), monitor.RestoreReserve(ReserveSizeBytes)))
 	fs.availableBytes = 1 << 40
-	requireReserve(false, monitor.Run(ctx, nil, func() bool { return false }))
-	requireReserve(true, monitor.Run(ctx, nil, func() bool { return true }))
+	requireReserve(false, monitor.Run(ctx, nil, func() int64 { return 0 }))
+	requireReserve(true, monitor.Run(ctx, nil, func() int64 { return ReserveSizeBytes }))
 	requireReserve(false, monitor.ReleaseReserve())
-	requireReserve(true, monitor.RestoreReserve())
+	requireReserve(true, monitor.RestoreReserve(ReserveSizeBytes))
+}
+
+func TestNearlyFullDiskHasTheMinimumReserve(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("vfs preallocates only on Linux")
+	}
+	monitor := Monitor{FS: &sizedFS{FS: vfs.Default, availableBytes: ReserveSizeBytes}, Directory: t.TempDir(), Logger: slog.Default()}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	requireMinimum := func(err error) {
+		t.Helper()
+		var status syscall.Stat_t
+		err = errors.Join(err, syscall.Stat(filepath.Join(monitor.Directory, reserveFileName), &status))
+		if sizeBytes := status.Blocks * 512; err != nil || sizeBytes < MinReserveSizeBytes || sizeBytes >= 2*MinReserveSizeBytes {
+			t.Fatalf("expected a reserve of %d bytes, actual %d with error %v", MinReserveSizeBytes, sizeBytes, err)
+		}
+	}
+	requireMinimum(monitor.Run(ctx, nil, func() int64 { return ReserveSizeBytes }))
+	requireMinimum(errors.Join(monitor.ReleaseReserve(), monitor.RestoreReserve(MinReserveSizeBytes)))
+	if err := monitor.CheckSpaceBeyondReserve(); !errors.Is(err, ErrOnlyReserveLeft) {
+		t.Fatalf("expected ErrOnlyReserveLeft for a copy into a reduced reserve, actual %v", err)
+	}
 }

@@ -18,15 +18,16 @@ import (
 
 // The keys of the archive. Numbers in keys are big-endian.
 const (
-	certificateKeyPrefix = 'c' // Ledger size -> the finalization that ended a pruning step.
-	correctedEndKey      = 'e' // The position after the last one with a corrected slot.
-	operationKeyPrefix   = 'k' // Member and ID -> unknownPosition. Disk format 1 also wrote positions.
-	merkleKeyPrefix      = 'm' // Index in the tlog layout -> hash.
-	countKeyPrefix       = 'n' // Ledger size at the bound of a gap -> the member's entry count.
-	stagedKeyPrefix      = 'r' // Position in a gap -> the member's staged entry.
-	slotKeyPrefix        = 's' // Slot -> the position of its first own entry.
-	correctionKeyPrefix  = 't' // Position -> the slot that replaces the one in the member history.
-	writeCountKey        = 'w' // The number of synced writes.
+	certificateKeyPrefix   = 'c' // Ledger size -> the finalization that ended a pruning step.
+	correctedEndKey        = 'e' // The position after the last one with a corrected slot.
+	operationKeyPrefix     = 'k' // Member and ID -> unknownPosition. Disk format 1 also wrote positions.
+	merkleKeyPrefix        = 'm' // Index in the tlog layout -> hash.
+	countKeyPrefix         = 'n' // Ledger size at the bound of a gap -> the member's entry count.
+	stagedPaymentKeyPrefix = 'p' // ID of the member -> the position of its staged, applied entry.
+	stagedKeyPrefix        = 'r' // Position in a gap -> the member's staged entry.
+	slotKeyPrefix          = 's' // Slot -> the position of its first own entry.
+	correctionKeyPrefix    = 't' // Position -> the slot that replaces the one in the member history.
+	writeCountKey          = 'w' // The number of synced writes.
 
 	unknownPosition = uint64(math.MaxUint64)
 )

@@ -16,9 +16,13 @@ func (s *committer) isSnapshotPoint(parent, current heightEntry) bool {
 	return ledger.IsSnapshotPoint(s.config.Network.Timing, parent.Slot, current.Slot, parent.ledgerSize, current.ledgerSize)
 }
 
-// Capture is the state at a snapshot point, while commits continue. It must be released.
+// CapturePurpose says why a Capture was taken. At least one field is set.
+type CapturePurpose struct{ IsSnapshotPoint, IsRemoval bool }
+
+// Capture is the state at a snapshot point or at the removal of a member, while commits continue. It must be released.
 type Capture struct {
 	*ledger.Summary
+	CapturePurpose
 	store *committer
 }
 
@@ -32,7 +36,8 @@ func (s *committer) markSnapshotPoints(record *commitRecord, diffs []*ledger.Dif
 	parent := heightEntry{Reference: protocol.Reference{Slot: head.Slot}, ledgerSize: head.LedgerSize}
 	for index := range record.changes {
 		change := &record.changes[index]
-		if s.config.CapturesSnapshots && s.isSnapshotPoint(parent, change.heightEntry) {
+		change.capturePurpose = CapturePurpose{s.isSnapshotPoint(parent, change.heightEntry), removesMember(s.GetHead().Configuration, diffs[index].Configuration)}
+		if s.config.CapturesSnapshots && change.capturePurpose != (CapturePurpose{}) {
 			change.capturedSummary = diffs[index].Summary
 		}
 		parent = change.heightEntry
@@ -40,10 +45,10 @@ func (s *committer) markSnapshotPoints(record *commitRecord, diffs []*ledger.Dif
 }
 
 // startCapture captures the account table, which is at summary, unless another capture is unreleased.
-func (s *committer) startCapture(summary *ledger.Summary) {
+func (s *committer) startCapture(summary *ledger.Summary, purpose CapturePurpose) {
 	if summary != nil && s.isCapturing.CompareAndSwap(false, true) {
 		s.accounts.StartCapture()
-		s.captures <- &Capture{summary, s}
+		s.captures <- &Capture{summary, purpose, s}
 	}
 }
 

@@ -178,7 +178,7 @@ func (s *committer) applyCommit(record *commitRecord, location recordlog.Locatio
 	}
 	for index := range record.changes {
 		applyAccounts(record.changes[index].accounts)
-		s.startCapture(record.changes[index].capturedSummary)
+		s.startCapture(record.changes[index].capturedSummary, record.changes[index].capturePurpose)
 		// Readers of earlier states never look beyond their own length, so the array is shared.
 		next.references = append(next.references, record.changes[index].Reference)
 	}

@@ -49,6 +49,9 @@ func (s *ledgerReader) findUnindexedEntry(key protocol.OperationKey) (ledger.Ent
 	} else if earlierEntry != nil {
 		return *earlierEntry, true, nil
 	}
+	if entry, isFound, err = s.findStagedPaymentByKey(key); err != nil || isFound {
+		return entry, isFound, err
+	}
 	isUnknown, err := s.archive.hasUnknownOutcome(key)
 	if isUnknown {
 		err = s.GetCoverage().newError()
@@ -76,6 +79,9 @@ func (s *ledgerReader) readEntry(head Head, position uint64) (ledger.Entry, erro
 	entries, err := s.readEntries(head, position, 1)
 	if pruned, isPruned := errors.AsType[*PrunedError](err); isPruned {
 		if entries, err = s.history.ReadEntries(position, position+1, 1); err == nil && len(entries) == 0 {
+			if staged, isFound, err := s.findStagedPayment(position); isFound || err != nil {
+				return staged, err
+			}
 			pruned.EntryPosition, err = &position, pruned
 		}
 	}

@@ -66,6 +66,9 @@ func (s *pruner) prepareInstallation(head *headState, snapshot Snapshot) (covera
 		FirstIndexedPosition: snapshot.FirstKeyPosition, FirstIndexedSlot: summary.GetWindowStart(s.config.Network.Timing),
 		frontier: summary.Frontier, snapshotHeight: summary.Height, extents: coverage.extents,
 	}
+	if isRemovedIn(summary.Configuration, s.config.Self) { // The snapshot of a removal has no IDs.
+		coverage.FirstIndexedSlot = checkpoint.Slot + 1
+	}
 	if checkpoint.LedgerSize > head.Checkpoint.LedgerSize {
 		coverage.Gaps = appendGap(coverage.Gaps, Gap{head.Checkpoint.LedgerSize, checkpoint.LedgerSize, head.Checkpoint.Slot + 1, checkpoint.Slot + 1})
 	}

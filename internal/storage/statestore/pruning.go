@@ -114,7 +114,11 @@ func (s *pruner) archiveStep(previous *Coverage, maxHeight uint64, yield func() 
 			if err = errors.Join(err, yield()); err != nil {
 				return err
 			}
-			writer.addEntries(entries)
+			if writer.addEntries(entries); record.Checkpoint.EndsEpoch() { // A removed member needs its proofs in this ledger size.
+				for _, node := range writer.frontier {
+					writer.addNode(node)
+				}
+			}
 			isFull := record.Checkpoint.LedgerSize-previous.FirstPosition >= maxStepEntryCount ||
 				height-previous.BaseHeight >= maxStepHeightCount || writer.batch.Len() >= maxStepBatchBytes
 			if height == maxHeight || (isFull && record.Certificate != nil) {

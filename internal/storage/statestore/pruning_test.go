@@ -33,7 +33,9 @@ func comparePartialStore(t *testing.T, chain *testChain, complete, store *Store)
 			slices.ContainsFunc(coverage.earlierRanges, func(earlier earlierRange) bool {
 				return earlier.FirstPosition <= entry.Position && entry.Position < earlier.head.Checkpoint.LedgerSize
 			})
-		isHeld := isInLedger || (memberhistory.IsParty(testSelf, entry.Operation) && !isInGap)
+		_, isStagedPayment, err := store.findStagedPayment(entry.Position)
+		require.NoError(t, err)
+		isHeld := isInLedger || isStagedPayment || (memberhistory.IsParty(testSelf, entry.Operation) && !isInGap)
 		proof, err := store.ProveEntry(entry.Position)
 		if requireEqual(t, "the proof is pruned", !isHeld, IsPruned(err)); isHeld {
 			require.NoError(t, err)

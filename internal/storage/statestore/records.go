@@ -117,6 +117,7 @@ type stateChange struct {
 	merkleHashes []protocol.Hash         // In the order of the Merkle file.
 	// capturedSummary, which is not stored, is set if a snapshot is to be taken after the change.
 	capturedSummary *ledger.Summary
+	capturePurpose  CapturePurpose
 }
 
 func (c *stateChange) getFirstPosition() uint64 { return c.ledgerSize - uint64(len(c.keys)) }

@@ -16,7 +16,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
-// An entry of the member in a gap is staged once it is proven. No query sees it until the count shows that none is missing.
+// An entry of the member in a gap is staged once it is proven. No listing has it until the count shows that none is
+// missing. A look-up finds it, if it is an applied transfer of the member, because no other entry can change that outcome.
 
 // MemberPage is entries of one member in ascending order, with the Merkle nodes that cover every other position of one
 // ledger size. It proves that the entries exist, but not that the member has no others.
@@ -62,6 +63,9 @@ func (s *repairer) StageEntries(page MemberPage, bounds Gap, certificate *protoc
 		writer.addEntries(remaining)
 		for _, entry := range page.Entries {
 			writer.setValue(getNumberKey(stagedKeyPrefix, entry.Position), memberhistory.AppendEntry(entry, nil))
+			if s.isOwnPayment(entry) {
+				writer.setValue(getStagedPaymentKey(entry.Operation.GetKey()), codec.AppendUint(nil, entry.Position))
+			}
 		}
 		if err := writer.checkRoot(certificate.Checkpoint); err != nil {
 			return err
@@ -72,6 +76,40 @@ func (s *repairer) StageEntries(page MemberPage, bounds Gap, certificate *protoc
 	}
 	count, err := s.CountStagedEntries(bounds.FirstPosition, bounds.EndPosition)
 	return int64(count - previousCount), err
+}
+
+func (s *finalState) isOwnPayment(entry ledger.Entry) bool {
+	return entry.Operation.Member == s.config.Self && entry.Operation.Kind == protocol.KindTransfer && entry.Outcome == protocol.OutcomeApplied
+}
+
+func getStagedPaymentKey(key protocol.OperationKey) []byte {
+	return append([]byte{stagedPaymentKeyPrefix}, key.ID[:]...)
+}
+
+// findStagedPayment returns the staged entry at position, if it is an applied transfer of the member.
+func (s *finalState) findStagedPayment(position uint64) (entry ledger.Entry, isFound bool, err error) {
+	if len(s.GetCoverage().Gaps) == 0 {
+		return entry, false, nil
+	}
+	err = s.archive.scanNumberKeys(stagedKeyPrefix, position, position+1, func(_, value []byte) (err error) {
+		entry, err = codec.Decode(bytes.Clone(value), memberhistory.ReadEntry)
+		isFound = err == nil && s.isOwnPayment(entry)
+		return err
+	})
+	return entry, isFound, err
+}
+
+// findStagedPaymentByKey is findStagedPayment for the entry with key.
+func (s *finalState) findStagedPaymentByKey(key protocol.OperationKey) (entry ledger.Entry, isFound bool, err error) {
+	if key.Member != s.config.Self {
+		return entry, false, nil
+	}
+	position, isFound, err := readFirstValue(&s.archive, getStagedPaymentKey(key), nil, readPosition)
+	if !isFound || err != nil {
+		return entry, false, err
+	}
+	entry, isFound, err = s.findStagedPayment(position)
+	return entry, isFound && entry.Operation.GetKey() == key, err
 }
 
 func countEntriesBefore(entries []ledger.Entry, position uint64) (count int) {
@@ -171,6 +209,10 @@ func (s *repairer) readLastStagedEntries(first, end uint64) (entries []ledger.En
 // DiscardStagedEntries frees the staged entries in [first, end).
 func (s *repairer) DiscardStagedEntries(first, end uint64) error {
 	return s.archive.writeBatch(pebble.NoSync, func(batch *pebbledb.Batch) error {
-		return batch.DeleteRange(getNumberKey(stagedKeyPrefix, first), getNumberKey(stagedKeyPrefix, end), nil)
+		err := batch.DeleteRange(getNumberKey(stagedKeyPrefix, first), getNumberKey(stagedKeyPrefix, end), nil)
+		if len(s.GetCoverage().Gaps) == 0 {
+			err = errors.Join(err, batch.DeleteRange([]byte{stagedPaymentKeyPrefix}, []byte{stagedPaymentKeyPrefix + 1}, nil))
+		}
+		return err
 	})
 }

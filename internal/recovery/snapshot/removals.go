@@ -1,0 +1,94 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
+)
+
+// A removed member may read the ledger up to its removal, but no later snapshot. So the signers keep a snapshot of each removal, from
+// which its node backfills its own entries after the blocks are pruned. That node executes nothing more, so the snapshot has no IDs.
+
+const (
+	removalDirectoryName = "removals"
+	// maxRemovalSnapshotCount bounds the snapshots of removals. The oldest is deleted.
+	maxRemovalSnapshotCount = 8
+)
+
+func (s *Service) getRemovalDirectory() Directory {
+	return Directory{s.Directory.FS, s.Directory.getPath(removalDirectoryName)}
+}
+
+// listRemovalSnapshots returns none for a damaged index.
+func (s *Service) listRemovalSnapshots() []Descriptor {
+	descriptors, err := readRecord(s.getRemovalDirectory(), indexFileName, func(reader *codec.Reader) []Descriptor {
+		return codec.ReadList(reader, "snapshot count", maxRemovalSnapshotCount, readDescriptor)
+	})
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		s.Logger.Warn("ignoring the stored snapshots of removals", "error", err)
+		return nil
+	}
+	return descriptors
+}
+
+// keepRemovalSnapshot copies content, whose chunks the main directory has, without its IDs.
+func (s *Service) keepRemovalSnapshot(ctx context.Context, capture *statestore.Capture, content manifest) error {
+	directory := s.getRemovalDirectory()
+	if err := durablefile.CreateDirectory(directory.FS, directory.getPath(chunkDirectoryName)); err != nil {
+		return err
+	}
+	writer := &chunkWriter{ctx: ctx, directory: directory, yield: newPacer(ctx)}
+	content.keys = nil
+	for _, hash := range content.listChunks() {
+		data, err := s.Directory.readChunk(hash)
+		if err != nil {
+			return err
+		}
+		writer.writeChunk(data)
+	}
+	descriptor := Descriptor{writer.writeChunk(content.appendTo(nil)), capture.Height, capture.Configuration.Number, capture.Checkpoint}
+	if writer.err != nil {
+		return writer.err
+	}
+	descriptors := s.listRemovalSnapshots()
+	s.Logger.Info("took the snapshot of a removal", "height", capture.Height, "manifest", descriptor.Manifest)
+	return directory.keepSnapshots(append(descriptors[max(0, len(descriptors)+1-maxRemovalSnapshotCount):], descriptor))
+}
+
+// buildRemovalResponse is buildResponse for a node that removal has removed. It discloses nothing later.
+func (s *Service) buildRemovalResponse(request protocol.Message, removal statestore.Transition) (_ protocol.Message, sizeBytes int) {
+	epoch, _ := s.Network.GetEpoch(removal.Configuration.Number) // The store has added it.
+	snapshots := slices.DeleteFunc(s.listRemovalSnapshots(), func(snapshot Descriptor) bool { return snapshot.Checkpoint != removal.Certificate.Checkpoint })
+	switch request := request.(type) {
+	case *ChunkRequest:
+		response, directory := &ChunkResponse{Hash: request.Hash}, s.getRemovalDirectory()
+		for _, snapshot := range snapshots {
+			if content, err := directory.readManifest(snapshot); err == nil && (request.Hash == snapshot.Manifest || slices.Contains(content.listChunks(), request.Hash)) {
+				response.Data, _ = directory.readChunk(request.Hash) // Another peer has an absent or damaged chunk.
+			}
+		}
+		return response, len(response.Data)
+	case *TransitionRequest:
+		return buildTransitionResponse(s.State.GetTransitions()[:epoch.Number], request)
+	}
+	offer := &Offer{Epoch: epoch.Number, BaseHeight: s.State.GetCoverage().BaseHeight, Snapshots: snapshots}
+	if epoch.IsSigner(s.Self) {
+		offer.Sign(s.Network.GenesisHash, protocol.SelectSigner(s.Signer, epoch.GetMemberKeys(s.Self).Consensus))
+	}
+	return offer, 0
+}
+
+// findOwnRemoval returns the last checkpoint of this node, if the verified epochs end with its removal.
+func (s *Service) findOwnRemoval() (_ protocol.Checkpoint, isFound bool) {
+	members, transitions := s.epochs.network.GetCurrentEpoch().Members, s.epochs.transitions
+	if len(transitions) == 0 || int(s.Self) >= len(members) || members[s.State.GetSelf()].State != protocol.MemberRemoved {
+		return protocol.Checkpoint{}, false
+	}
+	return transitions[len(transitions)-1].Certificate.Checkpoint, true
+}
