@@ -19,6 +19,8 @@ type Cursor struct {
 	// IsDebitSent is set between the two events of the entry at Position, if it HasSeparateDebit. Its text is a leading
 	// zero in the second part.
 	IsDebitSent bool
+	// ExpiryTag is the second part in the stream of a removed member. It names the last expiry without an entry that was sent, or is 0.
+	ExpiryTag uint64
 }
 
 var cursorPattern = regexp.MustCompile(`^(\d+)(?:-(\d+)(?:-([0-9a-f]{8}))?)?$`)
@@ -32,19 +34,27 @@ func (c *Cursor) AdvanceTo(position uint64) {
 }
 
 func (c Cursor) String() string {
-	separator := "-0-"
+	separator := "-"
 	if c.IsDebitSent {
-		separator = "-00-"
+		separator = "-0"
 	}
-	return strconv.FormatUint(c.Position, 10) + separator + c.LedgerID
+	return strconv.FormatUint(c.Position, 10) + separator + strconv.FormatUint(c.ExpiryTag, 10) + "-" + c.LedgerID
 }
 
-// ParseCursor returns position 0 for empty text.
+// ParseExpiryTag returns the Cursor.ExpiryTag of text, or 0.
+func ParseExpiryTag(text string) (tag uint64) {
+	if parts := cursorPattern.FindStringSubmatch(text); parts != nil {
+		tag, _ = strconv.ParseUint(parts[2], 10, 63) // An invalid tag names no expiry.
+	}
+	return tag
+}
+
+// ParseCursor returns position 0 for empty text. It leaves ExpiryTag at 0.
 func ParseCursor(text string) (_ Cursor, isValid bool) {
 	parts := cursorPattern.FindStringSubmatch(cmp.Or(text, "0"))
 	if parts == nil {
 		return Cursor{}, false
 	}
 	position, err := strconv.ParseUint(parts[1], 10, 63)
-	return Cursor{position, parts[3], len(parts[2]) > 1 && parts[2][0] == '0'}, err == nil
+	return Cursor{Position: position, LedgerID: parts[3], IsDebitSent: len(parts[2]) > 1 && parts[2][0] == '0'}, err == nil
 }

@@ -27,7 +27,9 @@ func (s *queryService) resolveCursor(ctx context.Context, field, text string) (m
 		return cursor, newFieldProblem(http.StatusUnprocessableEntity, field, "%.70q belongs to another ledger; the IDs of this one end in %s", text, ledgerID)
 	}
 	err := s.waitForCursor(ctx, field, cursor)
-	cursor.LedgerID = ledgerID
+	if cursor.LedgerID = ledgerID; s.isRemoved() {
+		cursor.ExpiryTag = memberevent.ParseExpiryTag(text)
+	}
 	return cursor, err
 }
 

@@ -46,6 +46,8 @@ type eventStream struct {
 	includeTentative, omitMemos bool
 	startsAtLatest              bool
 	cursor                      memberevent.Cursor
+	// expirySequence is that of the expiry that cursor.ExpiryTag names, or 0 if it is not known yet.
+	expirySequence uint64
 	// readLimit follows the number of entries that fit in a step, because the others would be read again.
 	readLimit int
 	// reachedHeadAt selects the worker pool.
@@ -213,7 +215,7 @@ func (e *eventStream) sendChanges(ctx context.Context, workers *httpserver.Worke
 		e.sendTentativeEntries(ctx, client.EventTentative, diff)
 	}
 	e.announced = chain
-	return nil
+	return e.sendRemovalExpiries(ctx)
 }
 
 // sendReversals leaves in announced only a prefix of chain.
