@@ -22,3 +22,20 @@ down cannot be paid until one returns, and delays the request by 3 s.
 
 **Tests.** `TestNodeWithoutHistoryPaysNoIDThatItsCreditorHas`, `TestOwnUnverifiableIDWaitsForItsCreditorsReport`, `TestCreditorThatWillNeverReportBlocksNoPayment`, `TestQueriesOfOneNodeLeaveAnotherItsReserve`,
 `TestSilentCreditorOnlyDelaysAnotherMembersBatch`. The script `unverifiable-id-pays-twice.py` of `internal/lab/knownissues` shows the repeat for another creditor, and passes with `--creditor-down`.
+
+## In release 0.4.0
+
+**Found by** an independent tester (a model), testing the known issues.
+
+**Symptom.** A client took its local time for UTC, so release 0.3.0 paid an ID that was dated ahead. Every node pruned it. With `accept_unverifiable_ids`, the repeat paid again.
+
+**Cause.** The setting trusted the ID's time, which version 3 did not enforce.
+
+**Fix.** Partial. With the setting, an ID must be dated 14 hours later than otherwise, which covers every time zone. Every node knows the IDs of the duplicate window, so with the default of 24 hours no new ID is refused.
+
+**Open.** An ID that was paid more than 14 hours ahead of its time can still pay again, so the setting stays, and stays off. A repeat at the ID's time looks exactly like a new payment. Asking the creditor, as above, fails for another creditor.
+Only IDs that depend on the activation's checkpoint would be provably new, and every client would have to change for those.
+
+**Cost.** With a window below 15 hours, such a node pays nothing until the difference has passed.
+
+**Test.** `TestTrustedDatedIDExcludesEveryTimeZone`.

@@ -1,0 +1,16 @@
+# A rerun at a lagging node reported a paid row as new
+
+**Found by** an independent tester (a model), testing payment files.
+
+**Symptom.** A file that was paid at the primary ran again at a secondary that was 2 s behind. Both runs had `already_sent` false. No money moved twice.
+
+**Cause.** Only the plan's look-up set that mark.
+
+**Fix.** An entry is also a repeat if it precedes the run's first submission, and has another expiry than the attempt that the node stored. Each condition alone errs: the first with a local clock that is ahead, the second after a failover within one run.
+
+That still missed one rerun of three. Default expiries are whole slots, and a node that is cut off stays at the slot of the first submission, so both attempts were equal. A secondary's default expiry is now 1 ms earlier.
+Comparing the entry's time with the node's `accepted_at` was rejected by reasoning: a late block would mark a new payment as a repeat.
+
+**Cost.** None measured. A rerun is still not marked if both runs state the same expiry, or both use secondaries at one slot.
+
+**Test.** `TestEntryIsARepeatOnlyIfItPrecedesTheRunAndIsAnotherAttempt`. The reproducer marked 8 of 8 reruns in two runs.
