@@ -93,8 +93,10 @@ func (d *lagDetector) recordOwnAge(now time.Time, self protocol.MemberIndex, age
 	}
 	for sender, other := range d.reports {
 		elapsed := now.Sub(other.receivedAt)
-		// If outdated reports make two nodes defer to each other, the lower index stays ready.
-		if !other.canPay || elapsed > cutOffTimeout || other.age-peakAge > lagEndThreshold || (other.isLagging && sender > self) {
+		// If two nodes would defer to each other, the lower index stays ready. The higher one therefore ends its hold once it is ahead.
+		// The lower one does not, since one late checkpoint at the other would move the clients back.
+		isAhead := other.age-peakAge > lagEndThreshold
+		if !other.canPay || elapsed > cutOffTimeout || (isAhead && sender < self) || (other.isLagging && sender > self) {
 			continue
 		}
 		hasAlternative = true

@@ -85,6 +85,11 @@ func TestNodeLagsOnlyBehindAnotherNodeThatCanPay(t *testing.T) {
 		"recovery with a slow own link": {
 			lagScenario{getDelaysS: func(timeS float64) [2]float64 { return [2]float64{getTransientDelayS(timeS), 0} }, reportDelaysS: [2]float64{2.5, 0}}, [2][]float64{{4, 33}},
 		},
+		"one late checkpoint at the secondary during the hold": {
+			lagScenario{getDelaysS: func(timeS float64) [2]float64 {
+				return [2]float64{getTransientDelayS(timeS), map[bool]float64{true: 1.25}[timeS >= 24 && timeS < 25.25]}
+			}}, [2][]float64{{5, 33}},
+		},
 		"primary lags during the secondary's hold": {
 			lagScenario{getDelaysS: func(timeS float64) [2]float64 { return [2]float64{max(0, 0.4*(timeS-15)), getTransientDelayS(timeS)} }}, [2][]float64{{20}, {5, 18}},
 		},
@@ -227,37 +232,15 @@ func TestLaggingPrimaryWithAFastOwnLinkFailsReadinessButPays(t *testing.T) {
 	c.waitUntilPrimaryPassesReadiness(lagHoldDuration / 2)
 }
 
-// monitorCheckpointAge returns a function that gives an upper bound of every age that running's checkpoint has had since the call.
-func monitorCheckpointAge(t *testing.T, running *testNode) (getMaxAge func() time.Duration) {
-	status, err := running.GetStatus(t.Context())
-	require.NoError(t, err)
-	var maxAgeNs atomic.Int64
-	go func() {
-		for checkpointTime := status.Checkpoint.Time; t.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
-			if next, err := running.GetStatus(t.Context()); err == nil {
-				maxAgeNs.Store(max(maxAgeNs.Load(), int64(time.Since(checkpointTime))))
-				checkpointTime = next.Checkpoint.Time
-			}
-		}
-	}()
-	return func() time.Duration { return time.Duration(maxAgeNs.Load()) }
-}
-
 func TestSlowOwnLinkDoesNotEndTheHoldAfterALag(t *testing.T) {
 	var memberDelayNs, secondaryDelayNs atomic.Int64
 	c := startClusterWithDelayedPrimary(t, &memberDelayNs, &secondaryDelayNs)
 	for secondaryDelayNs.Add(int64(25*time.Millisecond)) < int64(2500*time.Millisecond) {
 		time.Sleep(50 * time.Millisecond)
 	}
-	getMaxSecondaryAge := monitorCheckpointAge(t, c.nodes[testSecondary])
 	c.raiseDelayUntilPrimaryLags(&memberDelayNs)
 	memberDelayNs.Store(0)
-	// The hold also ends if the secondary reports an age over lagEndThreshold above the primary's peak age, which is at least minPeakAge.
-	const minPeakAge = protocol.IdleInterval - ageReportInterval
 	for deadline := time.Now().Add(lagHoldDuration / 2); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if actual := getReadinessStatus(t, c.nodes[testPlainMember]); actual != http.StatusServiceUnavailable {
-			require.Equal(t, http.StatusOK, actual)
-			require.Greater(t, getMaxSecondaryAge(), minPeakAge+lagEndThreshold, "the hold has ended although no checkpoint was late at the secondary")
-		}
+		require.Equal(t, http.StatusServiceUnavailable, getReadinessStatus(t, c.nodes[testPlainMember]))
 	}
 }
