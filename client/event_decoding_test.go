@@ -1,13 +1,9 @@
-package client_test
+package client
 
 import (
 	"testing"
 
-	"github.com/go-json-experiment/json"
-	fastjson "github.com/goccy/go-json/v2"
 	"github.com/stretchr/testify/require"
-
-	"github.com/lindqvist-cooperative/ledger/client"
 )
 
 // FuzzEventDecodersAgree compares the two decoders between which decodeEvent selects.
@@ -18,10 +14,10 @@ func FuzzEventDecodersAgree(f *testing.F) {
 	f.Add([]byte(`{"amount":"1","amount":"2"}`))
 	f.Add([]byte("{\"memo\":\"\xff\"}"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var expected, actual client.Event
-		expectedErr := json.Unmarshal(data, &expected)
+		var expected, actual Event
+		expectedErr := decodeEvent(data, &expected, false)
 		reused := append([]byte(nil), data...)
-		actualErr := fastjson.Unmarshal(reused, &actual)
+		actualErr := decodeEvent(reused, &actual, true)
 		clear(reused) // The stream's scanner overwrites its buffer.
 		if expectedErr != nil {
 			require.Error(t, actualErr)

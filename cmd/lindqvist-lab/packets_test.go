@@ -13,9 +13,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet/devnettest"
 )
 
-const missedLimitExitCode = 4
+const (
+	missedLimitExitCode    = 4
+	promisedLatencySeconds = 12
+)
 
-// runPacketBench accepts a missed latency limit, because other tests share the machine.
+// runPacketBench requires the promised latency of every transfer. It accepts a missed lower limit, because other tests share the machine.
 func runPacketBench(t *testing.T, flags string) (report bench.Report) {
 	t.Helper()
 	if err := packetnet.Run(packetnet.Options{HostCount: 1}, exec.Command("true")); errors.Is(err, packetnet.ErrUnsupported) {
@@ -29,6 +32,9 @@ func runPacketBench(t *testing.T, flags string) (report bench.Report) {
 	devnettest.RequireNoError(t, json.NewDecoder(strings.NewReader(output[strings.Index(output, "{\n"):])).Decode(&report))
 	if !report.IsHistoryChecked || report.History.EntryCount == 0 {
 		t.Fatalf("the history is empty or unchecked:\n%s", output)
+	}
+	if latency := report.Latency; len(report.NotAccepted) > 0 || latency.InfiniteCount > 0 || latency.Max > promisedLatencySeconds {
+		t.Fatalf("refusals %v and latency %+v, expected no refusal and at most %d s", report.NotAccepted, latency, promisedLatencySeconds)
 	}
 	return report
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
 )
 
-// maxCheckedBodyBytes bounds the time and memory of a check. A larger body has only its status and media type checked.
+// maxCheckedBodyBytes bounds the time and memory of the check of every response. A larger JSON body has only its status and media type checked.
 const maxCheckedBodyBytes = 256 << 10
 
 // contract holds the schemas of the OpenAPI description by route pattern, status and media type.
@@ -62,6 +62,10 @@ var loadContract = sync.OnceValues(func() (contract, error) {
 
 // CheckResponse returns how a response of the route with pattern contradicts the OpenAPI description.
 func CheckResponse(pattern string, status int, contentType string, body []byte) error {
+	return checkResponse(pattern, status, contentType, body, true)
+}
+
+func checkResponse(pattern string, status int, contentType string, body []byte, isComplete bool) error {
 	schemas, err := loadContract()
 	if err != nil || schemas[pattern] == nil { // The console, the description itself and unknown paths have no route.
 		return err
@@ -75,7 +79,7 @@ func CheckResponse(pattern string, status int, contentType string, body []byte) 
 	if schema == nil {
 		return fmt.Errorf("%s does not declare the status %d with the media type %q", pattern, status, mediaType)
 	}
-	for _, encoded := range splitJSONValues(mediaType, body) {
+	for _, encoded := range splitJSONValues(mediaType, body, isComplete) {
 		value, err := jsonschema.UnmarshalJSON(bytes.NewReader(encoded))
 		if err == nil {
 			err = schema.Validate(value)
@@ -88,11 +92,8 @@ func CheckResponse(pattern string, status int, contentType string, body []byte) 
 }
 
 // splitJSONValues omits the incomplete last line of a stream.
-func splitJSONValues(mediaType string, body []byte) (values [][]byte) {
-	if strings.HasSuffix(mediaType, "/json") || strings.HasSuffix(mediaType, "+json") {
-		if len(body) == 0 || len(body) >= maxCheckedBodyBytes {
-			return nil
-		}
+func splitJSONValues(mediaType string, body []byte, isComplete bool) (values [][]byte) {
+	if isComplete && (strings.HasSuffix(mediaType, "/json") || strings.HasSuffix(mediaType, "+json")) {
 		return [][]byte{body}
 	}
 	if prefix, isStream := map[string]string{"text/event-stream": "data:", "application/x-ndjson": ""}[mediaType]; isStream {
@@ -137,7 +138,8 @@ func (l *Ledger) checkResponses(handler *api.Handler) {
 		if recorder.isAborted || (recorder.status == 0 && len(recorder.body) == 0) {
 			return
 		}
-		if err := CheckResponse(request.Pattern, cmp.Or(recorder.status, http.StatusOK), writer.Header().Get("Content-Type"), recorder.body); err != nil {
+		isComplete := len(recorder.body) < maxCheckedBodyBytes && request.Method != http.MethodHead
+		if err := checkResponse(request.Pattern, cmp.Or(recorder.status, http.StatusOK), writer.Header().Get("Content-Type"), recorder.body, isComplete); err != nil {
 			l.t.Errorf("a response contradicts the OpenAPI description: %v", err)
 		}
 	})
