@@ -96,7 +96,8 @@ func isCancelled(attempt *client.Operation) bool {
 
 // hasContent reports whether attempt states the fields of its payment.
 func hasContent(attempt *client.Operation) bool {
-	return attempt.Type != protocol.KindCancellation.String() && attempt.Type != protocol.KindExpiryMarker.String() && !isTombstone(attempt)
+	return attempt.Type != protocol.KindCancellation.String() && attempt.Type != protocol.KindExpiryMarker.String() &&
+		attempt.Status != StatusUndetermined && !isTombstone(attempt)
 }
 
 // getEndPosition returns the position of the entry that left attempt unpaid, or 0 for an expiry without an entry.
@@ -200,10 +201,12 @@ func (r attemptReader) findOperation(ctx context.Context, id string) (*client.Op
 	if err == nil {
 		return &operation, nil
 	}
-	if !client.IsAbsent(err) {
+	problem, _ := errors.AsType[*client.Problem](err)
+	if client.HasCode(err, client.CodeHistoryPruned) && problem.Position != nil && hasMemberState(r.network, protocol.MemberRemoved) {
+		return &client.Operation{ID: id, Status: StatusUndetermined, ReasonDetail: problem.Detail}, nil
+	} else if !client.IsAbsent(err) {
 		return nil, fmt.Errorf("the search for earlier payments failed: %w", err)
 	}
-	problem, _ := errors.AsType[*client.Problem](err)
 	// No later checkpoint has an entry of a removed member.
 	if problem.Checkpoint != nil && !problem.Checkpoint.IsCurrent && !hasMemberState(r.network, protocol.MemberRemoved) {
 		return nil, ErrNotCurrent

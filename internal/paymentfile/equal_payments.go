@@ -66,6 +66,12 @@ func (p *Plan) checkEqualPayments(ctx context.Context) error {
 			indexes = append(indexes, index)
 		}
 	}
+	// Execution does not compare such rows, so a run that is still pending must become final before the search.
+	if options.AllowsEqualPayments && !options.IsDryRun && len(indexes) > 0 {
+		if err := passBarrier(ctx, p.node); err != nil {
+			return fmt.Errorf("the search for equal payments failed: %w", err)
+		}
+	}
 	payments, err := p.findRepeatedPayments(ctx, indexes)
 	p.LacksDuplicateCheck = options.IsDryRun && client.HasCode(err, client.CodeMissingScope)
 	if err != nil && !p.LacksDuplicateCheck {

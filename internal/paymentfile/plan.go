@@ -32,6 +32,8 @@ type Plan struct {
 	history  history
 	// isStarted is set if a payment of the file has an attempt.
 	isStarted bool
+	// isMemberRemoved means that no further payment can be sent.
+	isMemberRemoved bool
 	// manifest must be final before a payment is sent, unless it is nil.
 	manifest *manifest
 	// sentAt is the time at which Send began to submit payments.
@@ -115,7 +117,7 @@ func (p *Plan) assignIDs(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	p.isStarted = hasAttempt(p.history.payments)
+	p.isStarted, p.isMemberRemoved = hasAttempt(p.history.payments), hasMemberState(p.file.network, protocol.MemberRemoved)
 	if err := p.checkSharedIDs(); err != nil || p.invalid.DefectCount > 0 {
 		return err
 	}

@@ -120,6 +120,8 @@ func (p *Plan) prepareRequest(index int) {
 	case p.file.Payments[index].link.mayMeanPendingOriginal:
 		p.refusePayment(index, iso20022.NewError("CH21", "a later payment with these identifiers can be pending at another node of %s; "+
 			"state OrgnlUETR, OrgnlClrSysRef or OrgnlMsgId", network.Member))
+	case p.isMemberRemoved:
+		p.refusePayment(index, iso20022.NewError("DNOR", "%s is removed from the ledger", network.Member))
 	case isDatedAhead(network, id):
 		p.refusePayment(index, iso20022.NewError("DT01", "id %s is a UUID of version 7 with a time after %s; send the file later, or correct the clock that dated it", id, latest.Format(time.RFC3339)))
 	case p.file.Payments[index].zoneErr != nil:

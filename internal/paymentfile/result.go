@@ -23,6 +23,8 @@ const (
 	StatusUnknown client.Status = "unknown"
 	// StatusRefused was refused for a cause that a repeat does not remove.
 	StatusRefused client.Status = "refused"
+	// StatusUndetermined was reserved when its member was removed, so only another member's node has the decision.
+	StatusUndetermined client.Status = "undetermined"
 	// StatusSkipped is a transaction of another debtor agent.
 	StatusSkipped client.Status = "skipped"
 )
@@ -67,7 +69,7 @@ func (f *File) newResult(index int) Result {
 }
 
 func (r *Result) isOpen() bool {
-	return r.Status != StatusSkipped && r.Status != StatusRefused && !r.Status.IsTerminal()
+	return r.Status != StatusSkipped && r.Status != StatusRefused && r.Status != StatusUndetermined && !r.Status.IsTerminal()
 }
 
 func (r *Result) appendDetail(detail string) {
@@ -150,6 +152,8 @@ func (r *Result) getTransactionStatus() iso20022.TransactionStatus {
 		status.Reason, status.Detail = iso20022.ReasonReserved, "debited, but not paid until the creditor accepts; a refusal or a timeout releases it"
 	case StatusSkipped:
 		status.Status = ""
+	case StatusUndetermined:
+		status.Reason, status.Detail = "NARR", r.ReasonDetail
 	case StatusRefused:
 		status.Reason, status.Detail = r.Reason, r.ReasonDetail
 	case client.StatusRejected, client.StatusExpired:

@@ -16,7 +16,7 @@ a payment of the last 12 hours that had the flag too. The node applies this, whi
 | A flagged payment counts for the whole window | The second day of a sweep is refused. Only time tells a sweep from a rerun. |
 | It counts for 12 hours | Chosen. |
 
-**Cost.** A job that repeats a row more often than every 12 hours must change its memo, or pass the bounded flag with the current time. Flagged rows are now searched. With the plain flag, a rerun after 12 hours, or
-while the first run is pending, still pays, because execution skips its check for that flag.
+**Cost.** A job that repeats a row more often than every 12 hours must change its memo, or pass the bounded flag with the current time. Flagged rows are now searched. Execution skips its check for the plain flag, so such a run first passes a barrier.
+It still pays if the first run is over 12 hours old, waits at a node that is down, or starts at the same moment.
 
-**Test.** `TestAllowedEqualPaymentIsNotRepeatedUnderAMistypedReference`.
+**Tests.** `TestAllowedEqualPaymentIsNotRepeatedUnderAMistypedReference`, `TestAllowedEqualPaymentIsNotRepeatedWhileItIsPending`.

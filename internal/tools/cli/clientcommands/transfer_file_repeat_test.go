@@ -240,3 +240,22 @@ func TestTimeWithoutAUTCOffsetNeedsATimeZone(t *testing.T) {
 	expectError(t, send+" --time-zone Atlantis", "--time-zone: unknown time zone")
 	expectOutput(t, send+" --time-zone UTC", "unsent")
 }
+
+func TestAllowedEqualPaymentIsNotRepeatedWhileItIsPending(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	row := client.TransferRequest{
+		ID: transferID, DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "1", Currency: "USD",
+		DuplicateCheck: &client.DuplicateCheck{Origin: "first", AllowsEqualPayments: true},
+	}
+	_, err := ledger.Nodes[0].Client.SubmitTransfer(t.Context(), row, client.Options{})
+	require.NoError(t, err)
+	resumeFinality := sync.OnceFunc(ledger.StartFinalizingWithHeartbeat)
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/barriers" {
+			resumeFinality()
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	expectError(t, newExportCommand(t, "1")+" --allow-equal-payments --no-wait", "it equals payment "+transferID)
+}
