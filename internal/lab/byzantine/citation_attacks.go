@@ -55,6 +55,9 @@ var citationAttacks = map[string]behavior{
 	"sync-threshold-regional": thresholdAttack | fullInventory | falseRegionReports,
 	"sync-variant":            thresholdAttack | fullInventory | variantToOthers,
 
+	hiddenBranch:    censor | largeBlocks,
+	unmergedBatches: censor,
+
 	// These also have inventoryForgers.
 	"split-acknowledgments":       thresholdAttack | echoedPreferences | falseRepairRoots,
 	"alternating-acknowledgments": obstruction | echoedPreferences | flipAnchors | splitPreferences | falseRepairRoots,

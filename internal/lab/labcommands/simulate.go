@@ -48,6 +48,7 @@ func NewSimulateCommand() *cobra.Command {
 	flags.BoolVar(&runs.usesDatagrams, "datagrams", true, "model datagrams with parity on long paths; false models TCP")
 	latencyFlags.StringVar(&scenario.Network, "network", "", "`NAME` of the network: lan, wan or harsh (default: the scenario's)")
 	latencyFlags.StringSliceVar(&scenario.Behaviors, "behaviors", nil, "`NAMES` of the Byzantine nodes' behaviors (default: the scenario's)")
+	latencyFlags.BoolVar(&scenario.AttacksFromProducers, "attack-from-producers", false, "select the Byzantine third of the signers among the producers (default: a third of each role)")
 	latencyFlags.IntVar(&scenario.MemberCount, "nodes", 100, "number of nodes")
 	latencyFlags.IntVar(&scenario.SignerCount, "signers", 0, "number of signers (default: every node, up to 100)")
 	latencyFlags.IntVar(&scenario.ProducerCount, "producers", 0, "number of producers (default: every signer, up to 50)")

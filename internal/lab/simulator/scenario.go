@@ -71,6 +71,8 @@ type Scenario struct {
 	Network                                 string
 	Behaviors                               []string
 	MemberCount, ProducerCount, SignerCount int
+	// AttacksFromProducers selects the third of the signers that attacks among the producers, of which it can be two thirds.
+	AttacksFromProducers bool
 	// TransfersPerSecond sets the block sizes. Fewer transfers are simulated, and each is larger.
 	TransfersPerSecond      int
 	LateMessagesPerMille    int
@@ -121,8 +123,12 @@ func (s Scenario) NewConfig(seed uint64) (Config, error) {
 	if len(s.Behaviors) == 0 {
 		s.Behaviors = []string{conditions.behavior}
 	}
+	members := listFaultyThird(s.ProducerCount, s.SignerCount, s.Behaviors...)
+	if s.AttacksFromProducers {
+		members = convertMembers(byzantine.SelectThirdAmongProducers(s.Behaviors, s.ProducerCount, s.SignerCount, len(protocoltest.Regions)))
+	}
 	err := config.SetAttack(Attack{
-		Members: listFaultyThird(s.ProducerCount, s.SignerCount, s.Behaviors...), Behaviors: s.Behaviors, At: faultStart,
+		Members: members, Behaviors: s.Behaviors, At: faultStart,
 		MaxFillerCount:      max(2, fullBlockBytes/config.OperationSizeBytes),
 		MaxLargeFillerCount: max(2, protocol.GetDefaultParameters().MaxBlockBytes/config.OperationSizeBytes),
 	})
@@ -187,6 +193,8 @@ func (s Scenario) validateParameters() error {
 		return fmt.Errorf("scenario %q is not one of %q", s.Name, ScenarioNames)
 	case conditions.behavior == "" && len(s.Behaviors) > 0:
 		return fmt.Errorf("behaviors %q do not apply to the scenario %q", s.Behaviors, s.Name)
+	case conditions.behavior == "" && s.AttacksFromProducers:
+		return fmt.Errorf("an attack from the producers does not apply to the scenario %q", s.Name)
 	case !slices.Contains(labnet.Networks, s.Network):
 		return fmt.Errorf("network %q is not one of %q", s.Network, labnet.Networks)
 	case s.ProducerCount < 4 || s.SignerCount < s.ProducerCount || s.MemberCount < s.SignerCount:
@@ -217,8 +225,12 @@ func (r *Result) CountScenarioRefusals() int {
 const forever = 1000 * time.Hour
 
 // listFaultyThird is byzantine.SelectThird for the simulator's regions.
-func listFaultyThird(producerCount, signerCount int, behaviors ...string) (members []protocol.MemberIndex) {
-	for _, member := range byzantine.SelectThird(behaviors, producerCount, signerCount, len(protocoltest.Regions)) {
+func listFaultyThird(producerCount, signerCount int, behaviors ...string) []protocol.MemberIndex {
+	return convertMembers(byzantine.SelectThird(behaviors, producerCount, signerCount, len(protocoltest.Regions)))
+}
+
+func convertMembers(indexes []int) (members []protocol.MemberIndex) {
+	for _, member := range indexes {
 		members = append(members, protocol.MemberIndex(member))
 	}
 	return members
