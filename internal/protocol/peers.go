@@ -28,3 +28,17 @@ func GetJitter(peers PeerView, member MemberIndex) time.Duration {
 	}
 	return 0
 }
+
+// CapabilityView is implemented by a PeerView that knows which messages its peers handle.
+type CapabilityView interface {
+	// GetCapabilities returns false for a member that has not connected yet.
+	GetCapabilities(member MemberIndex) (Capabilities, bool)
+}
+
+// GetCapabilities returns false unless peers is a CapabilityView that knows those of member.
+func GetCapabilities(peers PeerView, member MemberIndex) (Capabilities, bool) {
+	if view, isKnown := peers.(CapabilityView); isKnown {
+		return view.GetCapabilities(member)
+	}
+	return Capabilities{}, false
+}

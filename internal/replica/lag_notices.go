@@ -57,6 +57,11 @@ func (p *currentPeers) GetJitter(member protocol.MemberIndex) time.Duration {
 	return protocol.GetJitter(p.connected, member)
 }
 
+// GetCapabilities implements protocol.CapabilityView.
+func (p *currentPeers) GetCapabilities(member protocol.MemberIndex) (protocol.Capabilities, bool) {
+	return protocol.GetCapabilities(p.connected, member)
+}
+
 // GetUplink implements protocol.UplinkView.
 func (p *currentPeers) GetUplink() protocol.Uplink { return protocol.GetUplink(p.connected) }
 

@@ -67,6 +67,7 @@ type peerState struct {
 	// latestVotes has the member's highest notarize, finalize and skip vote, for restart replies.
 	latestVotes      []protocol.Vote
 	latestNomination *Nomination
+	stallNotice      *StallNotice
 }
 
 // NewMachine restores a machine. final is the latest committed finalization, or nil at genesis; if it
@@ -156,6 +157,8 @@ func (m *Machine) HandleMessage(now time.Time, from protocol.MemberIndex, messag
 		m.addPeerCertificates(message.Certificates)
 	case *NominationMessage:
 		m.handleNomination(from, message)
+	case *StallNotice:
+		m.peers[from].stallNotice, m.needsAdvance = message, true
 	case *ViewRequest:
 		m.handleViewRequest(from, message)
 	case *CertificateRequest:

@@ -17,6 +17,7 @@ const (
 	TypeRestartQuery
 	TypeRestartReply
 	TypeViewRequest
+	TypeStallNotice
 )
 
 // DecodeMessage decodes the payload of one of this package's message types.
@@ -35,6 +36,8 @@ func DecodeMessage(messageType protocol.MessageType, payload []byte) (protocol.M
 			return &RestartQuery{Nonce: readNonce(reader), Progress: readProgress(reader)}
 		case TypeRestartReply:
 			return readRestartReply(reader)
+		case TypeStallNotice:
+			return readStallNotice(reader)
 		case TypeViewRequest:
 			return &ViewRequest{Position: protocol.ReadView(reader)}
 		}

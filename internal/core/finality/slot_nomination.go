@@ -19,8 +19,8 @@ type nominatorTurn struct {
 	startedAt   time.Duration
 }
 
-// followNominator votes only for the turn's nomination. It raises no lock from before the turn, so an
-// honest nominator knows every honest lock.
+// followNominator votes only for the turn's nomination. Until that vote it raises no lock from before the turn, so an
+// honest nominator knows every honest lock. From then on it does, since a far signer's vote can take longer than a turn.
 func (m *Machine) followNominator(slot protocol.Slot, delayBound time.Duration) {
 	turn, position := &m.slotVoter.turn, slotvote.PackPosition(slotvote.GetView(m.view), slot)
 	if position > turn.position {
@@ -34,7 +34,11 @@ func (m *Machine) followNominator(slot protocol.Slot, delayBound time.Duration) 
 	if nomination != nil && nomination.View == m.qualifyView(turn.position) && m.slotVoter.history.GetLastVote().View.Number < turn.position {
 		m.voteForNomination(nomination)
 	}
-	m.castSlotFinalizeVotes(turn.position)
+	if m.slotVoter.history.GetLastVote().View.Number == turn.position {
+		m.castSlotFinalizeVotes(0)
+	} else {
+		m.castSlotFinalizeVotes(turn.position)
+	}
 }
 
 func (m *Machine) startNominatorTurn(position uint64) {
@@ -101,16 +105,19 @@ func (m *Machine) resetDelayIfSignerReturned() {
 	}
 }
 
+func (m *Machine) countLiveSigners() (count int) {
+	for _, signer := range m.epoch.Signers {
+		if m.isLive(signer) {
+			count++
+		}
+	}
+	return count
+}
+
 // nominateChain does nothing while no quorum is live. Nobody forwards a nomination, so it could not get a certificate,
 // and each vote for it would stay in a vote log until the stall ends.
 func (m *Machine) nominateChain(delayBound time.Duration) {
-	liveCount := 0
-	for _, signer := range m.epoch.Signers {
-		if m.isLive(signer) {
-			liveCount++
-		}
-	}
-	if liveCount < m.epoch.Quorum {
+	if m.countLiveSigners() < m.epoch.Quorum {
 		return
 	}
 	anchor, _ := m.findNotarized(m.anchorView)

@@ -65,7 +65,7 @@ type slotVoter struct {
 	returnedSigners []protocol.MemberIndex
 	// deadline is the next timer, and maintenanceDeadline the next periodic work.
 	deadline, maintenanceDeadline time.Duration
-	nextPruningTime               time.Duration
+	nextPruningTime, noticeSentAt time.Duration
 }
 
 func (m *Machine) newSlotVoter() *slotVoter {
@@ -132,10 +132,11 @@ func (m *Machine) advanceSlotVoting() {
 	if m.isStallOlderThanStart() {
 		voter.pacer.JoinStall()
 	}
-	turnSlot, nextTurnSlot, isNominated := voter.pacer.GetNominatorTurn(m.clock.now, delayBound)
+	timers, isAgreed := m.agreeOnTurns(delayBound)
+	turnSlot, nextTurnSlot := voter.pacer.GetNominatorTurn(m.clock.now, timers.DelayBound)
 	m.scheduleSlotVoting(m.config.Network.GetSlotTime(nextTurnSlot))
-	if voter.turn.isActive = isNominated; isNominated {
-		m.followNominator(turnSlot, delayBound)
+	if voter.turn.isActive = isAgreed && turnSlot > timers.TimeoutSlot; voter.turn.isActive {
+		m.followNominator(turnSlot, timers.DelayBound)
 		return
 	}
 	m.detectConflict()

@@ -10,9 +10,9 @@ import (
 const (
 	// switchDelayFactor lets the last vote be notarized and finalized before a conflicting one prevents that.
 	switchDelayFactor = 2
-	// After nominationTimeoutFactor and nominationTimeoutSlots without a finalization, a nominator selects the chain.
+	// After nominationTimeoutFactor without a finalization, a signer tells the others. NoticeLeadSlots later, a nominator selects the chain.
 	nominationTimeoutFactor = 20
-	nominationTimeoutSlots  = 4
+	NoticeLeadSlots         = 4
 	// A nominator's turn covers the delivery of the locks, the nomination, a fetch, the votes and their certificate.
 	nominatorTurnFactor   = 6
 	minNominatorTurnSlots = 2
@@ -74,13 +74,16 @@ func (p *Pacer) GetSwitchTime(extendsAnchor bool, delayBound time.Duration) time
 	return p.lastVoteTime.Add(delayBound)
 }
 
-// GetNominatorTurn returns the first slot of the current and of the next turn, and whether the signer
-// follows the current turn's nominator.
-func (p *Pacer) GetNominatorTurn(now time.Time, delayBound time.Duration) (firstSlot, nextSlot protocol.Slot, isNominated bool) {
+// GetTimeoutSlot returns the slot after which this signer expects nominations.
+func (p *Pacer) GetTimeoutSlot(delayBound time.Duration) protocol.Slot {
+	return p.network.GetSlotAt(p.progressTime.Add(nominationTimeoutFactor*delayBound)) + NoticeLeadSlots
+}
+
+// GetNominatorTurn returns the first slot of the current and of the next turn.
+func (p *Pacer) GetNominatorTurn(now time.Time, delayBound time.Duration) (firstSlot, nextSlot protocol.Slot) {
 	interval, slot := p.computeInterval(minNominatorTurnSlots, nominatorTurnFactor*delayBound), p.network.GetSlotAt(now)
 	firstSlot = slot - slot%interval
-	timeoutSlot := p.network.GetSlotAt(p.progressTime.Add(nominationTimeoutFactor*delayBound)) + nominationTimeoutSlots
-	return firstSlot, firstSlot + interval, firstSlot > timeoutSlot
+	return firstSlot, firstSlot + interval
 }
 
 // computeInterval doubles slotCount until it lasts duration. Signers that measure different delays thus still share slots.
