@@ -70,7 +70,8 @@ func (f *Fetcher) getBackfillTurn(entry *pendingBlock) time.Time {
 }
 
 // trySpendBackfill reports whether entry may be downloaded. It charges the producer once per block, or
-// peers that never respond would use up the budget for a branch that honest blocks wait for.
+// peers that never respond would use up the budget for a branch that honest blocks wait for. If that budget is empty, the member whose
+// block needs entry pays, so the slices that all honest producers merge do not wait for the budget of one Byzantine producer.
 func (f *Fetcher) trySpendBackfill(now time.Time, entry *pendingBlock) bool {
 	if entry.isCertifiedAncestor || entry.isBudgeted {
 		return true
@@ -83,7 +84,7 @@ func (f *Fetcher) trySpendBackfill(now time.Time, entry *pendingBlock) bool {
 		sizeBytes *= oldBranchCostFactor
 	}
 	budgetBytes := max(sizeBytes, minBulkCostBytes) * len(f.Network.GetCurrentEpoch().Producers) / backfillProducerCount
-	entry.isBudgeted = f.backfillBudget.trySpend(now, entry.header.Producer, budgetBytes)
+	entry.isBudgeted = f.backfillBudget.trySpend(now, entry.header.Producer, budgetBytes) || f.backfillBudget.trySpend(now, entry.chargedPeer, budgetBytes)
 	if entry.isBudgeted {
 		f.peers.getState(entry.chargedPeer).backfilledAt = now
 	}

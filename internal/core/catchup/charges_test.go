@@ -99,3 +99,13 @@ func TestFloodingMemberDoesNotTakeAllOfAServersBulkRate(t *testing.T) {
 		t.Error("the light user's only old block was refused")
 	}
 }
+
+func TestCitingMemberPaysOnceTheProducersBackfillBudgetIsEmpty(t *testing.T) {
+	const producer, citingMember = 1, 2
+	d := newPullDriver()
+	d.backfillBudget.forceSpend(d.now, producer, 1<<30)
+	header := &protocol.Header{Producer: producer, BodySizeBytes: 1 << 20}
+	if d.trySpendBackfill(d.now, &pendingBlock{header: header, chargedPeer: producer}) || !d.trySpendBackfill(d.now, &pendingBlock{header: header, chargedPeer: citingMember}) {
+		t.Errorf("expected a download on the budget of member %d only", citingMember)
+	}
+}

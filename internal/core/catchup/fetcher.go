@@ -80,6 +80,7 @@ type pendingBlock struct {
 	request     request
 	poll        regionalPoll
 	requestedAt time.Time // When its body was first requested.
+	headerDueAt time.Time // When requestWaitingHeader may ask again.
 	visitedPass uint64
 	neededAt    time.Time // When a root last reached it.
 }

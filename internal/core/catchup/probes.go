@@ -14,7 +14,8 @@ const (
 	maxProbesPerRoot                = 4
 	maxProbesPerRootWithEquivocator = 2
 	// Once a root older than probeTimeout still has a probe, the roots of its peer get one probe each.
-	probeTimeout = 2 * time.Second
+	probeTimeout        = 2 * time.Second
+	minHeaderRetryDelay = 500 * time.Millisecond
 )
 
 func (entry *pendingBlock) needsProbe() bool {
@@ -41,6 +42,21 @@ func (f *Fetcher) appendParents(now time.Time, stack []*pendingBlock, entry *pen
 		}
 	}
 	return stack
+}
+
+// requestWaitingHeader asks for the header of a hash beyond the window. A header is small, and ends the need for a probe, so
+// a block with many missing parents takes two round trips instead of one for each window of them.
+func (f *Fetcher) requestWaitingHeader(current *pass, entry *pendingBlock, start root, chargedPeer protocol.MemberIndex) {
+	now := current.now.Add(-f.requestDelay)
+	if f.hasOverdueProbe(chargedPeer) || now.Before(entry.request.dueAt) || now.Before(entry.headerDueAt) {
+		return
+	}
+	if current.headerSource.block != start.block {
+		current.headerSource.block, current.headerSource.peer = start.block, f.peers.chooseLive(start.sources)
+	}
+	peer := current.headerSource.peer
+	entry.headerDueAt = current.now.Add(minHeaderRetryDelay + 2*f.peers.getRoundTripTime(peer))
+	f.addToRequest(current, entry, requestKey{peer: peer, isHeader: true, minSlot: f.Network.GetSlotAt(now.Add(-rareBlockAge))})
 }
 
 func (f *Fetcher) getProbeWindow(now time.Time, chargedPeer protocol.MemberIndex) int {

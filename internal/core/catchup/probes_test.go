@@ -42,3 +42,21 @@ func TestRootRequestsFewBodiesOfUnknownSizeAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestRootRequestsTheHeadersOfAllUnknownParentsAtOnce(t *testing.T) {
+	const parentCount = 120
+	d := newPullDriver()
+	d.deliverBlock(2, d.Network.GetSlotAt(d.now), 10, listNumberedHashes(1000, parentCount)...)
+	requestedHashes := map[protocol.Hash]bool{}
+	for deadline := d.now.Add(2 * broadcastGracePeriod); d.now.Before(deadline); d.now = d.now.Add(passInterval) {
+		d.Advance(d.now)
+		for _, envelope := range d.TakeMessages() {
+			if request, isForHeaders := envelope.Message.(*HeaderRequest); isForHeaders {
+				for _, hash := range request.Hashes {
+					requestedHashes[hash] = true
+				}
+			}
+		}
+	}
+	require.GreaterOrEqual(t, len(requestedHashes), parentCount-maxProbesPerRoot)
+}

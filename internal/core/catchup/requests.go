@@ -54,6 +54,11 @@ type pass struct {
 	now        time.Time
 	bulk       []*pendingBlock
 	requestFor map[requestKey]int // The index in the fetcher's outgoing messages.
+	// headerSource is the peer that gets all calls of requestWaitingHeader for the root of block.
+	headerSource struct {
+		block *pendingBlock
+		peer  protocol.MemberIndex
+	}
 }
 
 type requestKey struct {
@@ -137,6 +142,7 @@ func (f *Fetcher) visitPast(current *pass, start root, chargedPeer protocol.Memb
 		if entry.needsProbe() {
 			if probeCount >= f.getProbeWindow(current.now, chargedPeer) {
 				entry.neededAt = current.now // It stays unvisited, so that another root can still request it.
+				f.requestWaitingHeader(current, entry, start, chargedPeer)
 				continue
 			}
 			probeCount++

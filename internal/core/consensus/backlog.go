@@ -28,11 +28,15 @@ func getChoiceInterval(blockCount int) time.Duration {
 	return time.Duration(blockCount) * choiceIntervalPerBlock
 }
 
-// listChainDescendants appends root and the blocks that have it on their chain, each after its selected parent.
-func listChainDescendants(buffer []*dag.Block, root *dag.Block) []*dag.Block {
+// listChainDescendants appends root and the admitted blocks that have it on their chain, each after its selected parent.
+func (s *selectedChain) listChainDescendants(buffer []*dag.Block, root *dag.Block) []*dag.Block {
 	buffer = append(buffer[:0], root)
 	for index := 0; index < len(buffer); index++ {
-		buffer = append(buffer, buffer[index].ChainChildren...)
+		for _, child := range buffer[index].ChainChildren {
+			if s.oldBlocks.admitBlock(child) {
+				buffer = append(buffer, child)
+			}
+		}
 	}
 	return buffer
 }
@@ -60,7 +64,7 @@ func (c *Core) narrowContenders(now time.Time) {
 		return chain.acceptedAt[block].After(cutoffTime) && !block.HasOnChain(root) && !root.HasInPast(block)
 	})
 	if root != contenders[0] && !isContested {
-		chain.contenders = listChainDescendants(nil, root)
+		chain.contenders = chain.listChainDescendants(nil, root)
 	}
 }
 

@@ -27,7 +27,7 @@ func (h fetcherHost) HasAnchor(anchor protocol.Anchor) bool {
 
 func (h fetcherHost) StoreBody(now time.Time, block *protocol.Block) {
 	h.config.Blocks.AddBlock(block)
-	h.selector.RecordArrival(now, block.Header)
+	h.selector.RecordArrival(now, block.Header, h.voting.GetDelayBound())
 	h.recordBody(now, block.Header)
 }
 
@@ -61,10 +61,7 @@ func (c *Core) acceptBlock(now time.Time, header *protocol.Header) error {
 			c.recordFatalError(err)
 			return err
 		}
-		// The citation quota may keep such a block unmerged, and the queue would refuse the resends of its batches.
-		if !c.dependsOnEquivocator(now, block) {
-			c.queue.HandleBlock(body)
-		}
+		c.queue.HandleBlock(body)
 		c.output.AcceptedBlocks = append(c.output.AcceptedBlocks, body)
 	}
 	return nil

@@ -19,8 +19,9 @@ type selectedChain struct {
 	isUncertified bool
 	// epoch is that of the anchor. updateForkChoice sets the best block.
 	epoch *protocol.Epoch
-	// descendants are the blocks with anchorBlock on their chain, itself included.
+	// descendants are the blocks with anchorBlock on their chain, itself included, that oldBlocks admits.
 	descendants []*dag.Block
+	oldBlocks   oldBlockLimit
 	// contenders, unless nil, are the descendants of one old block of the best chain, which is the first.
 	contenders []*dag.Block
 	// blocks is the chain from final, exclusive, to the best descendant.
@@ -54,7 +55,8 @@ func (s *selectedChain) containsBlock(block *dag.Block) bool {
 func (s *selectedChain) setAnchor(network *protocol.Network, anchor protocol.Anchor, block *dag.Block) {
 	s.anchor, s.anchorBlock = anchor, block
 	s.epoch, _ = network.GetEpoch(anchor.View.Epoch) // The anchor's certificate was verified against it.
-	s.descendants, s.contenders = listChainDescendants(s.descendants, block), nil
+	s.oldBlocks = newOldBlockLimit(network, s.epoch, block)
+	s.descendants, s.contenders = s.listChainDescendants(s.descendants, block), nil
 	switch best := s.getBest(); {
 	case best.HasOnChain(block):
 		s.setBest(best)
@@ -65,7 +67,7 @@ func (s *selectedChain) setAnchor(network *protocol.Network, anchor protocol.Anc
 
 func (s *selectedChain) addBlock(now time.Time, block *dag.Block) {
 	s.acceptedAt[block] = now
-	if block.HasOnChain(s.anchorBlock) {
+	if s.oldBlocks.admitBlock(block) {
 		s.descendants = append(s.descendants, block)
 		if s.contenders != nil && block.HasOnChain(s.contenders[0]) {
 			s.contenders = append(s.contenders, block)

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
@@ -79,19 +78,6 @@ func (c *Core) mayEquivocate(now time.Time, block *dag.Block) bool {
 	return c.fetcher.IsEquivocator(now, block.Producer) || c.network.IsConsensusKeyRetired(block.Anchor.View.Epoch, block.Producer)
 }
 
-// dependsOnEquivocator reports whether a known equivocator produced block, one of its recent chain ancestors above the
-// anchor, or a block that one of those merges.
-func (c *Core) dependsOnEquivocator(now time.Time, block *dag.Block) bool {
-	isByEquivocator := func(other *dag.Block) bool { return c.fetcher.IsEquivocator(now, other.Producer) }
-	minSlot := max(c.chain.anchor.Slot, c.network.GetSlotAt(now.Add(-reportedBlockAge)))
-	for !isByEquivocator(block) && !slices.ContainsFunc(block.GetMergeset(), isByEquivocator) {
-		if block = block.SelectedParent; block == nil || block.Slot <= minSlot {
-			return false
-		}
-	}
-	return true
-}
-
 // findBestParent returns the best descendant of the anchor that a block of slot may cite, or nil, and the
 // quota that it leaves for the other parents.
 func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protocol.Slot, isCitable func(*dag.Block) bool) (best *dag.Block, _ dag.Quota) {
@@ -109,5 +95,7 @@ func (c *Core) findBestParent(now time.Time, epoch *protocol.Epoch, slot protoco
 		return hasQuota && block.Slot < firstSlot && dag.CanFollowAnchor(c.chain.anchor, block.Anchor)
 	}
 	best = c.selector.FindParent(c.getForkChoiceState(now), isUsable)
-	return best, quotas[best]
+	quota := quotas[best]
+	quota.OldBytes = c.chain.oldBlocks.remainingBytes[best]
+	return best, quota
 }

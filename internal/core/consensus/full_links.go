@@ -34,7 +34,7 @@ func (c *Core) GetLinkDelay(now time.Time) time.Duration {
 		if c.voting.GetDelayBound() >= slowNetworkDelayBound {
 			regularDelay *= 2
 		}
-		excessDelay := c.selector.GetCommonDelay(now, len(c.chain.epoch.Producers)) - regularDelay
+		excessDelay := c.selector.GetCommonDelay(now, c.chain.epoch) - regularDelay
 		c.linkDelay = linkDelaySample{max(excessDelay, protocol.GetUplink(c.config.Peers).Lateness), now}
 	}
 	return c.linkDelay.delay

@@ -89,6 +89,12 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	if best == nil {
 		return
 	}
+	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
+	parents := c.dag.SelectParentsWithin(quota, best, c.chain.anchor, slot, func(tip *dag.Block) bool {
+		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer) || !isCitable(tip)
+	})
+	// In an overload honest blocks are merged late too, and second copies of their batches would add to it.
+	c.queue.DropMergedBatches(func(hash protocol.Hash) bool { return c.forkChoice.isOverloaded || c.isInPastOf(parents, hash) })
 	var batches []*protocol.Batch
 	queueDelayMs := c.production.queueDelayMs
 	if c.config.IgnoresStalls || (!isThrottled && isWithin(c.chain.final, best, c.scaleLimit(maxBacklog))) {
@@ -104,10 +110,6 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	if len(batches) == 0 && !c.selector.NeedsEmptyBlock(c.getForkChoiceState(now), slot, best, c.chain.final) {
 		return
 	}
-	firstSlot := c.selector.GetSchedule().GetRound(slot).FirstSlot
-	parents := c.dag.SelectParentsWithin(quota, best, c.chain.anchor, slot, func(tip *dag.Block) bool {
-		return tip.Slot >= firstSlot || c.fetcher.IsEquivocator(now, tip.Producer) || !isCitable(tip)
-	})
 	header := protocol.Header{Producer: c.config.Self, Slot: slot, Anchor: c.chain.anchor, Parents: parents}
 	header.PreferredStride = c.selector.GetPreferredStride(slot)
 	header.QueueDelayMs = queueDelayMs
@@ -124,6 +126,14 @@ func (c *Core) produceBlock(now time.Time, epoch *protocol.Epoch, slot protocol.
 	c.recordBody(now, block.Header)
 	c.output.ProducedBlocks = append(c.output.ProducedBlocks, block)
 	c.countProducedBlock(c.dag.GetBlock(block.Hash), firstSlot)
+}
+
+// isInPastOf reports whether a block with parents has the block of hash in its past.
+func (c *Core) isInPastOf(parents []protocol.Hash, hash protocol.Hash) bool {
+	block := c.dag.GetBlock(hash)
+	return block != nil && slices.ContainsFunc(parents, func(parent protocol.Hash) bool {
+		return parent == hash || c.dag.GetBlock(parent).HasInPast(block)
+	})
 }
 
 // countProducedBlock records how far an own block, whose round starts at firstSlot, departs from plain GHOSTDAG.

@@ -1,11 +1,14 @@
 package consensus_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
+	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/core/forkchoice"
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
@@ -14,13 +17,13 @@ import (
 // Member 0 has equivocated in slot 10. A block of member 2 includes a batch, which its router then resends.
 func TestBlockThatDependsOnAnEquivocatorDoesNotPreventAResend(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		parentNames        []string
-		expectedBatchCount int
+		parentNames []string
+		isMerged    bool
 	}{
-		"independent block":      {[]string{"honest"}, 0},
-		"selected parent":        {[]string{"equivocation"}, 1},
-		"merged block":           {[]string{"honest child", "equivocation"}, 1},
-		"distant chain ancestor": {[]string{"equivocation child"}, 1},
+		"independent block":      {[]string{"honest"}, true},
+		"selected parent":        {[]string{"equivocation"}, true},
+		"merged block":           {[]string{"honest child", "equivocation"}, true},
+		"distant chain ancestor": {[]string{"equivocation child"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newScriptedCore(t)
@@ -44,7 +47,31 @@ func TestBlockThatDependsOnAnEquivocatorDoesNotPreventAResend(t *testing.T) {
 			require.True(t, c.hasBlock(including), "the including block is accepted")
 
 			c.deliverMessages(&submission.BatchMessage{Slot: 40, Batches: []*protocol.Batch{batch}})
-			require.Len(t, c.waitForOwnBlock().Batches, testCase.expectedBatchCount)
+			own := c.waitForOwnBlock()
+			require.Equal(t, testCase.isMerged, c.hasInPast(own, including))
+			require.Equal(t, testCase.isMerged, len(own.Batches) == 0, "the batch must be in the own block or in its past, and not in both")
 		})
+	}
+}
+
+func TestUnacknowledgedBlockDoesNotPreventAResend(t *testing.T) {
+	for _, isResentFirst := range []bool{false, true} {
+		c := newScriptedCore(t)
+		genesis, batch := protocol.Anchor{Block: c.network.GenesisHash}, c.reference.SignBatch(protocoltest.NewTransfer(1, 1, 2, 1, 0))
+		including := c.signBlock(protocol.Header{Producer: 2, Slot: 12, Anchor: genesis, Parents: []protocol.Hash{genesis.Block}}, batch)
+		messages := []protocol.Message{&catchup.BlockResponse{Block: including}, &submission.BatchMessage{Slot: 40, Batches: []*protocol.Batch{batch}}}
+		if isResentFirst {
+			slices.Reverse(messages)
+		}
+		c.deliverMessages(messages...)
+		for len(c.produced) == 0 {
+			c.now = c.now.Add(c.network.GetSlotDuration())
+			for signer := range protocol.MemberIndex(4) {
+				c.ApplyEvent(c.now, consensus.MessageEvent{From: signer, Message: protocol.AssumeVerified(&forkchoice.Inventory{Blocks: []protocol.Hash{genesis.Block}})})
+			}
+			c.deliverMessages()
+		}
+		require.False(t, c.hasInPast(c.produced[0], including))
+		require.Len(t, c.produced[0].Batches, 1)
 	}
 }

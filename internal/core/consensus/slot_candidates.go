@@ -45,6 +45,7 @@ func (c *Core) updateSchedule(now time.Time) {
 	c.selector.UpdateSchedule(now, c.chain.epoch, c.chain.final)
 	if cache, slot := &c.forkChoice, c.network.GetSlotAt(now); slot != cache.checkedSlot || c.chain.version != cache.checkedVersion {
 		if slot != cache.checkedSlot {
+			c.selector.RecordLag(now, c.chain.epoch, c.voting.GetDelayBound())
 			c.selector.UpdateDemotions(c.getForkChoiceState(now))
 			c.fetcher.SetAbsentSigners(c.GetAbsentSigners())
 		}

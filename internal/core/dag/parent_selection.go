@@ -234,10 +234,12 @@ func (selector *parentSelector) addParent(block *Block, limit Totals) error {
 		return errMergeMargin
 	}
 	quota, isWithinQuota := selector.quota.SubtractCosts(selector.members[memberCount:])
-	if !isWithinQuota {
+	oldBytes := countBytesBefore(selector.members[memberCount:], selector.minFreshSlot)
+	if !isWithinQuota || (quota.GetCost != nil && oldBytes > quota.OldBytes) {
 		selector.truncateMembers(memberCount, totals)
 		return errQuota
 	}
+	quota.OldBytes -= min(oldBytes, quota.OldBytes)
 	selector.quota = quota
 	selector.otherParents = append(slices.DeleteFunc(selector.otherParents, block.HasInPast), block)
 	return nil

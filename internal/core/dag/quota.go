@@ -1,6 +1,10 @@
 package dag
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+)
 
 var errQuota = errors.New("quota exceeded")
 
@@ -8,6 +12,22 @@ var errQuota = errors.New("quota exceeded")
 type Quota struct {
 	Limit   Totals
 	GetCost func(*Block) Totals
+	// OldBytes, if GetCost is set, limits the result of CountOldBytes for the new block.
+	OldBytes uint64
+}
+
+// CountOldBytes returns the size of the blocks that block merges more than freshSlots after their own slot.
+func (block *Block) CountOldBytes(freshSlots protocol.Slot) uint64 {
+	return countBytesBefore(block.mergeset, subtractSlots(block.Slot, freshSlots))
+}
+
+func countBytesBefore(blocks []*Block, endSlot protocol.Slot) (sizeBytes uint64) {
+	for _, block := range blocks {
+		if block.Slot < endSlot {
+			sizeBytes += uint64(block.BodySizeBytes)
+		}
+	}
+	return sizeBytes
 }
 
 // SubtractCosts returns the quota that the blocks of groups leave, or false if they exceed it.

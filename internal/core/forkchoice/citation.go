@@ -28,11 +28,14 @@ const (
 func (s *Selector) NewCitationCheck(state State, slot protocol.Slot) func(*dag.Block) bool {
 	isAcknowledged, previousSlot := s.newAcknowledgmentCheck(state), s.getPreviousRound(slot).FirstSlot
 	voterReports := s.resolveInventoriesOf(state, s.listVoters(state.Epoch), time.Time{})
+	supported := s.FindSupported(state)
 	return func(block *dag.Block) bool {
 		switch age := s.GetStartTime(slot).Sub(s.GetStartTime(block.Slot)); {
 		case s.schedule.IsOverdue && age < state.scaleDelayBound(minCitedAgePercent):
 			return false
-		case s.isPassedOver(block.Producer):
+		case supported != nil && includesBlock(supported, block): // Signers prefer nothing but its descendants.
+			return true
+		case s.schedule.IsDemoted(block.Producer):
 			return countHolders(voterReports, block) >= state.Epoch.Quorum
 		case !s.schedule.IsOverdue && (block.Slot >= previousSlot || age < state.scaleDelayBound(acknowledgmentDelayPercent)):
 			return true

@@ -88,14 +88,35 @@ func (s *Selector) UpdateDemotions(state State) {
 	maps.DeleteFunc(demotion.records, func(_ protocol.MemberIndex, record latenessRecord) bool {
 		return state.Now.Sub(s.GetStartTime(record.lastSlot)).Abs() > GetLapseTime(s.Network, state.Epoch, record.lateBlockCount)
 	})
-	// Load and packet loss make every producer's blocks late. So a count must be over twice that of the worst producer that cannot be Byzantine.
-	producers := slices.SortedFunc(slices.Values(state.Epoch.Producers), func(a, b protocol.MemberIndex) int {
-		return cmp.Compare(demotion.records[b].lateBlockCount, demotion.records[a].lateBlockCount)
-	})
-	minCount := max(MinLateBlockCount, 2*demotion.records[producers[(len(producers)-1)/3]].lateBlockCount+1)
-	s.schedule.SetDemotedProducers(slices.DeleteFunc(producers, func(producer protocol.MemberIndex) bool {
-		return demotion.records[producer].lateBlockCount < minCount
-	}))
+	s.schedule.SetDemotedProducers(s.selectDemotedProducers(state.Epoch))
+}
+
+// selectDemotedProducers returns no more producers than can be Byzantine. Load and packet loss make every producer's blocks late,
+// so a count must be over twice that of the worst producer that cannot be Byzantine. An absent signer stays demoted below that.
+func (s *Selector) selectDemotedProducers(epoch *protocol.Epoch) []protocol.MemberIndex {
+	getCount := func(producer protocol.MemberIndex) int { return s.demotion.records[producer].lateBlockCount }
+	producers := slices.SortedFunc(slices.Values(epoch.Producers), func(a, b protocol.MemberIndex) int { return cmp.Compare(getCount(b), getCount(a)) })
+	faultyCount := epoch.GetMaxFaultyProducerCount(0)
+	minCount := 2*getCount(producers[faultyCount]) + 1
+	var kept, added []protocol.MemberIndex
+	for _, producer := range producers {
+		if getCount(producer) > 0 && s.schedule.IsDemoted(producer) && slices.Contains(s.demotion.absentSigners, producer) {
+			kept = append(kept, producer)
+		} else if getCount(producer) >= max(minCount, s.getMinLateBlockCount(epoch, producer)) {
+			added = append(added, producer)
+		}
+	}
+	demoted := append(kept, added...)
+	return demoted[:min(len(demoted), faultyCount)]
+}
+
+// getMinLateBlockCount is 1 for a producer that has not voted since its late block, if most producers can be Byzantine. In a second
+// rotation they would withhold blocks of twice the size.
+func (s *Selector) getMinLateBlockCount(epoch *protocol.Epoch, producer protocol.MemberIndex) int {
+	if epoch.MayHaveFaultyProducerMajority() && s.demotion.votedSlots[producer] < s.demotion.records[producer].lastSlot {
+		return 1
+	}
+	return MinLateBlockCount
 }
 
 // GetLapseTime returns how long a count of lateBlockCount lasts after the last late block.

@@ -26,6 +26,8 @@ const (
 	// The latest blocks of sizeSampleCount producers give the median size, and the latest delaySampleCount of those the median delay.
 	sizeSampleCount  = 35
 	delaySampleCount = 21
+	// honestDelayPercent of the delay at getHonestIndex covers the median of a healthy network.
+	honestDelayPercent = 125
 )
 
 type strideState struct {
@@ -65,7 +67,7 @@ func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *d
 		for block.Slot > cutoffSlot && block.SelectedParent != nil {
 			block = block.SelectedParent
 		}
-		s.schedule.Strides[index] = computeStride(listLatestBlocks(block, len(epoch.Producers)))
+		s.schedule.Strides[index] = computeStride(listLatestBlocks(block, len(epoch.Producers)), epoch)
 	}
 }
 
@@ -86,31 +88,57 @@ func listLatestBlocks(block *dag.Block, producerCount int) (blocks []*dag.Block)
 	return blocks
 }
 
-// computeStride returns the median of the preferences in blocks.
-func computeStride(blocks []*dag.Block) uint8 {
+// computeStride returns the median of the preferences in blocks, or a lower one if most producers can be Byzantine.
+func computeStride(blocks []*dag.Block, epoch *protocol.Epoch) uint8 {
 	slices.SortFunc(blocks, func(a, b *dag.Block) int { return cmp.Compare(a.PreferredStride, b.PreferredStride) })
-	return max(1, blocks[len(blocks)/2].PreferredStride)
+	return max(1, blocks[getHonestIndex(len(blocks), epoch)].PreferredStride)
+}
+
+// getHonestIndex returns the middle of valueCount ascending values of different producers, or else the highest index whose value
+// the Byzantine ones cannot raise.
+func getHonestIndex(valueCount int, epoch *protocol.Epoch) int {
+	if !epoch.MayHaveFaultyProducerMajority() {
+		return valueCount / 2
+	}
+	honestCount := len(epoch.Producers) - epoch.GetMaxFaultyProducerCount(0)
+	return valueCount * (honestCount - 1) / len(epoch.Producers)
 }
 
 // RecordArrival records that the body of another producer's block has arrived, whether or not its parents have.
-func (s *Selector) RecordArrival(now time.Time, header *protocol.Header) {
+func (s *Selector) RecordArrival(now time.Time, header *protocol.Header, networkDelayBound time.Duration) {
 	if header.Slot > s.strides.samples[header.Producer].slot && header.Slot <= s.Network.GetSlotAt(now) {
 		s.strides.samples[header.Producer] = blockSample{header.Slot, now.Sub(s.GetStartTime(header.Slot)), header.BodySizeBytes}
-		s.updateMedianDelay()
+		s.updateMedianDelay(networkDelayBound)
 	}
 }
 
-func (s *Selector) updateMedianDelay() {
+func (s *Selector) updateMedianDelay(networkDelayBound time.Duration) {
 	samples := slices.SortedFunc(maps.Values(s.strides.samples), func(a, b blockSample) int {
 		return cmp.Or(cmp.Compare(b.slot, a.slot), cmp.Compare(a.sizeBytes, b.sizeBytes), cmp.Compare(a.delay, b.delay))
 	})
 	delaySamples, sizeSamples := samples[:min(len(samples), delaySampleCount)], samples[:min(len(samples), sizeSampleCount)]
 	medianDelay := max(0, computeMedian(delaySamples, func(sample blockSample) time.Duration { return sample.delay }))
+	medianDelay = s.limitToHonestDelay(medianDelay, networkDelayBound)
 	latestSizeBytes := computeMedian(sizeSamples, func(sample blockSample) uint32 { return sample.sizeBytes })
 	s.strides.medianDelay = medianDelay + min(time.Duration(latestSizeBytes)*spreadPerByte, medianDelay/2)
 	if s.strides.growthDelay = 0; s.Network.GetCurrentEpoch().Parameters.GetCapacity() > protocol.DefaultCapacityPerSecond {
 		s.strides.growthDelay = time.Duration(max(0, int(latestSizeBytes)-maxOrdinarySizeBytes)) * spreadPerByte
 	}
+}
+
+// limitToHonestDelay lowers a medianDelay that a Byzantine majority of the producers may have raised. The honest ones may all be
+// near, so it goes no lower than networkDelayBound.
+func (s *Selector) limitToHonestDelay(medianDelay, networkDelayBound time.Duration) time.Duration {
+	epoch := s.Network.GetCurrentEpoch()
+	if !epoch.MayHaveFaultyProducerMajority() {
+		return medianDelay
+	}
+	var delays []time.Duration
+	for _, sample := range s.strides.samples {
+		delays = append(delays, sample.delay)
+	}
+	slices.Sort(delays)
+	return min(medianDelay, max(delays[getHonestIndex(len(delays), epoch)]*honestDelayPercent/100, networkDelayBound))
 }
 
 func computeMedian[Value cmp.Ordered](samples []blockSample, getValue func(blockSample) Value) Value {

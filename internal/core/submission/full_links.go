@@ -61,7 +61,7 @@ func (r *Router) getCredibleDelay() time.Duration {
 	if delay.Milliseconds() < SaturatedQueueDelayMs || r.links.hasDelay || r.getLinkLoadShare() > fullLoadShare {
 		return delay
 	}
-	return selectQueueDelay(r.load.listProducerBlocks(), len(r.epoch.Producers)/2)
+	return selectQueueDelay(r.load.listProducerBlocks(), max(len(r.epoch.Producers)/2, r.countFaultyProducers()))
 }
 
 // getLinkLoadShare returns the mean block's share of GetLinkBlockBytes, or zero if the link's rate is unknown.

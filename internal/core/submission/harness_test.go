@@ -108,7 +108,10 @@ func (h *harness) scheduleSlot(slot protocol.Slot) {
 	})
 }
 
+func isAlwaysMerged(protocol.Hash) bool { return true }
+
 func (h *harness) produceBlock(slot protocol.Slot, producer protocol.MemberIndex) {
+	h.queues[producer].DropMergedBatches(isAlwaysMerged)
 	batches := h.queues[producer].TakeBatches(slot, BlockLimits(h.network.GetCurrentEpoch().GetSlotLimits(h.network.Timing, slot, producer, 0)))
 	if h.faults[producer] == faultRefusing && len(batches) > 0 {
 		h.scheduleEvent(h.now.Add(h.drawDelay(producer)), func() {

@@ -106,7 +106,20 @@ func (m *loadMeter) listProducerBlocks() (blocks []*blockLoad) {
 	return blocks
 }
 
-func countFaultyProducers(epoch *protocol.Epoch) int { return (len(epoch.Producers) - 1) / 3 }
+// countFaultyProducers returns how many producers can be lying. One without a connection and without a recent block is not.
+func (r *Router) countFaultyProducers() int {
+	if count := r.epoch.GetMaxFaultyProducerCount(0); count == r.epoch.GetMaxFaultyProducerCount(len(r.epoch.Producers)) {
+		return count
+	}
+	downCount := 0
+	for _, producer := range r.epoch.Producers {
+		_, isConnected := r.getOneWayDelay(producer)
+		if !isConnected && !slices.ContainsFunc(r.load.blocks, func(block blockLoad) bool { return block.producer == producer }) {
+			downCount++
+		}
+	}
+	return r.epoch.GetMaxFaultyProducerCount(downCount)
+}
 
 // getBlockRate returns the blocks per second of a network without faults.
 func (r *Router) getBlockRate() float64 {
@@ -136,7 +149,7 @@ func (r *Router) sampleBlocks() (load float64, baseLatency, oneWayDelay time.Dur
 
 // getReportedDelay returns a queue delay that at least one honest producer has recently reported.
 func (r *Router) getReportedDelay() time.Duration {
-	blocks, faultyCount := r.load.listProducerBlocks(), countFaultyProducers(r.epoch)
+	blocks, faultyCount := r.load.listProducerBlocks(), r.countFaultyProducers()
 	return selectQueueDelay(blocks[:min(len(blocks), 2*faultyCount+1)], faultyCount)
 }
 
@@ -149,16 +162,17 @@ func selectQueueDelay(blocks []*blockLoad, ignoredCount int) time.Duration {
 	return blocks[ignoredCount].queueDelay
 }
 
-// getTrimmedLoad returns the cost per second in the producers' latest blocks without the largest third. It is at most
-// that of the honest producers' blocks. It counts at most maxOperationBytes per operation.
+// getTrimmedLoad returns the cost per second in the producers' latest blocks without the largest third. Byzantine producers cannot raise
+// it: if they can be more than a third, the mean of the remaining blocks stands in for the further ones that it omits. It counts at most maxOperationBytes per operation.
 func (r *Router) getTrimmedLoad(maxOperationBytes int) (load float64) {
 	var costs []float64
 	for _, block := range r.load.listProducerBlocks() {
 		costs = append(costs, min(block.cost, float64(block.operationCount*GetCost(1, maxOperationBytes))))
 	}
 	slices.Sort(costs)
-	for _, cost := range costs[:max(0, len(costs)-countFaultyProducers(r.epoch))] {
-		load += cost * r.getBlockRate() / float64(len(r.epoch.Producers))
+	producerCount, faultyCount := len(r.epoch.Producers), r.countFaultyProducers()
+	for _, cost := range costs[:max(0, len(costs)-faultyCount)] {
+		load += cost * r.getBlockRate() / float64(producerCount)
 	}
-	return load
+	return load * (float64(producerCount-(producerCount-1)/3) / float64(producerCount-faultyCount))
 }

@@ -26,13 +26,17 @@ const (
 	delaySampleCount = 31
 	// The median of the last recentSampleCount counts if it is higher, so that the timeout follows a step of the load.
 	recentSampleCount = 7
+	// A median above maxUnconfirmedExtraDelay needs the late block of an honest producer.
+	maxUnconfirmedExtraDelay = 500 * time.Millisecond
 )
 
 type producerState struct {
 	// The producer is missing while a slot of its own is overdue and it has no later timely block.
 	lastOverdueSlot, lastTimelySlot protocol.Slot
-	omissionLevel                   int
-	avoidedUntil                    time.Time
+	// extraDelay is that of its latest block.
+	extraDelay    time.Duration
+	omissionLevel int
+	avoidedUntil  time.Time
 	// The producer has reported a low quota until lowQuotaUntil, and gets only exempt batches until refusedUntil.
 	lowQuotaUntil, refusedUntil time.Time
 	// quotaBytes is what the member had left at the producer at quotaNoticeAt.
@@ -91,7 +95,22 @@ func (h *producerHistory) updateBlockTimeout() {
 		recent[index] = h.extraDelays[(h.nextDelayIndex+delaySampleCount-1-index)%delaySampleCount]
 	}
 	slices.Sort(recent[:])
-	h.blockTimeout = min(maxBlockTimeout, baseBlockTimeout+2*max(0, recent[recentSampleCount/2], sorted[delaySampleCount/2]))
+	extraDelay := h.limitToHonestDelay(max(0, recent[recentSampleCount/2], sorted[delaySampleCount/2]))
+	h.blockTimeout = min(maxBlockTimeout, baseBlockTimeout+2*extraDelay)
+}
+
+// limitToHonestDelay lowers a high median that only the blocks of a Byzantine majority of the producers may have had.
+func (h *producerHistory) limitToHonestDelay(median time.Duration) time.Duration {
+	epoch := h.network.GetCurrentEpoch()
+	if median <= maxUnconfirmedExtraDelay || !epoch.MayHaveFaultyProducerMajority() {
+		return median
+	}
+	var delays []time.Duration
+	for _, producer := range epoch.Producers {
+		delays = append(delays, h.getState(producer).extraDelay)
+	}
+	slices.Sort(delays)
+	return min(median, max(maxUnconfirmedExtraDelay, 2*delays[len(delays)-1-epoch.GetMaxFaultyProducerCount(0)]))
 }
 
 func (h *producerHistory) recordBlock(now time.Time, header *protocol.Header, oneWayDelay time.Duration) {
@@ -108,6 +127,7 @@ func (h *producerHistory) recordBlock(now time.Time, header *protocol.Header, on
 	if state := h.getState(header.Producer); extraDelay <= 2*h.blockTimeout {
 		state.lastTimelySlot = max(state.lastTimelySlot, header.Slot)
 	}
+	h.getState(header.Producer).extraDelay = extraDelay
 	h.extraDelays[h.nextDelayIndex], h.nextDelayIndex = extraDelay, (h.nextDelayIndex+1)%delaySampleCount
 	h.updateBlockTimeout()
 }

@@ -18,8 +18,8 @@ const (
 	// skewedArrivalDelay is the delay after its slot beyond which a batch is kept for the next block.
 	// No routing margin corrects so large a delay, so the sender's resends would be late too.
 	skewedArrivalDelay = time.Second
-	// An included batch is refused for one to two generations. A generation is short, because a
-	// router resends a batch whose block finality bypassed.
+	// An inclusion is remembered for one to two generations. A generation is short, because a
+	// router resends a batch that its block has given no position.
 	includedGenerationMs       = 3000
 	maxIncludedGenerationCount = 1 << 16
 	// A large batch displaces smaller shares in at most one of this many blocks of a producer.
@@ -56,8 +56,10 @@ type Queue struct {
 	// whether, the batch of another enters a block.
 	entries map[protocol.Hash][]*queuedBatch
 	usage   usage
-	// included holds the digests in recent blocks: the current generation, then the previous one.
-	included       [2]map[protocol.Hash]struct{}
+	// included has the recent blocks that hold each digest: the current generation, then the previous one.
+	included [2]map[protocol.Hash][]protocol.Hash
+	// inclusionCount is the sum of the lengths in the current generation.
+	inclusionCount int
 	generationSlot protocol.Slot
 	quotas         byteQuotas
 	statistics     QueueStatistics
@@ -74,7 +76,7 @@ type candidateBatch struct {
 // NewQueue returns the empty queue of self.
 func NewQueue(network *protocol.Network, self protocol.MemberIndex) *Queue {
 	return &Queue{
-		network: network, self: self, entries: map[protocol.Hash][]*queuedBatch{}, included: [2]map[protocol.Hash]struct{}{{}, {}},
+		network: network, self: self, entries: map[protocol.Hash][]*queuedBatch{}, included: [2]map[protocol.Hash][]protocol.Hash{{}, {}},
 		quotas: byteQuotas{network, map[protocol.MemberIndex]*quotaBucket{}, map[includedBatch]protocol.MemberIndex{}, map[protocol.Hash]bufferedInclusion{}, peakBuckets{}},
 	}
 }
@@ -105,8 +107,6 @@ func (q *Queue) HandleMessage(now time.Time, from protocol.MemberIndex, verified
 		switch index := slices.IndexFunc(copies, func(entry *queuedBatch) bool { return entry.sender.member == from }); {
 		case index >= 0:
 			copies[index].lastSlot = max(copies[index].lastSlot, lastSlot)
-			q.statistics.DuplicateCount++
-		case q.isIncluded(batch.Digest):
 			q.statistics.DuplicateCount++
 		case !HasAuthorityAt(epoch.Configuration, batch, now.UnixMilli()), batch.CheckUnusedExtensions() != nil:
 			q.statistics.UnauthorizedCount++
@@ -156,16 +156,30 @@ func (q *Queue) evictBatch(limits BlockLimits) {
 	}
 }
 
-// HandleBlock drops the batches that block includes, and those that are stale by its slot.
+// HandleBlock records the batches that block includes, and drops those that are stale by its slot. It drops no other, because
+// a Byzantine producer can include a batch again and again in blocks that are never merged.
 func (q *Queue) HandleBlock(block *protocol.Block) {
 	if len(q.senders) == 0 && !q.network.GetCurrentEpoch().IsProducer(q.self) {
 		return
 	}
 	for _, batch := range block.Batches {
-		q.statistics.DuplicateCount += uint64(len(q.entries[batch.Digest]))
-		q.markIncluded(batch.Digest)
+		if q.inclusionCount >= maxIncludedGenerationCount {
+			q.startGeneration()
+		}
+		q.included[0][batch.Digest] = append(q.included[0][batch.Digest], block.Hash)
+		q.inclusionCount++
 	}
 	q.advanceGeneration(block.Slot)
+}
+
+// DropMergedBatches drops the batches of the recent blocks that are in the past of the next own block, as isMerged reports.
+func (q *Queue) DropMergedBatches(isMerged func(block protocol.Hash) bool) {
+	for digest, copies := range q.entries {
+		if slices.ContainsFunc(q.included[0][digest], isMerged) || slices.ContainsFunc(q.included[1][digest], isMerged) {
+			q.statistics.DuplicateCount += uint64(len(copies))
+			q.removeCopies(digest)
+		}
+	}
 }
 
 // TakeBatches removes and returns the body of the block for slot. Senders get equal shares of
@@ -198,7 +212,7 @@ func (q *Queue) TakeBatchesUpTo(slot protocol.Slot, limits BlockLimits, targetBy
 			batches, limits = append(batches, entry.batch), limits.subtractLimits(entry.usage)
 			q.statistics.DuplicateCount += uint64(len(q.entries[entry.batch.Digest]) - 1)
 			q.quotas.chargeInclusion(slot, entry.sender.member, entry.batch)
-			q.markIncluded(entry.batch.Digest)
+			q.removeCopies(entry.batch.Digest)
 		}
 	}
 	q.statistics.TakenCount += uint64(len(batches))
@@ -220,21 +234,10 @@ func (q *Queue) discardBefore(slot protocol.Slot) {
 	})
 }
 
-func (q *Queue) isIncluded(digest protocol.Hash) bool {
-	_, isCurrent := q.included[0][digest]
-	_, isPrevious := q.included[1][digest]
-	return isCurrent || isPrevious
-}
-
-// markIncluded removes every copy of a batch, and refuses further ones.
-func (q *Queue) markIncluded(digest protocol.Hash) {
+func (q *Queue) removeCopies(digest protocol.Hash) {
 	for len(q.entries[digest]) > 0 {
 		q.removeEntry(q.entries[digest][0])
 	}
-	if len(q.included[0]) >= maxIncludedGenerationCount {
-		q.startGeneration()
-	}
-	q.included[0][digest] = struct{}{}
 }
 
 // advanceGeneration ends the current generation if slot is beyond it. It also discards stale batches,
@@ -249,7 +252,7 @@ func (q *Queue) advanceGeneration(slot protocol.Slot) {
 
 func (q *Queue) startGeneration() {
 	clear(q.included[1])
-	q.included[0], q.included[1] = q.included[1], q.included[0]
+	q.included[0], q.included[1], q.inclusionCount = q.included[1], q.included[0], 0
 }
 
 // GetStatistics returns the queue's size and counters.

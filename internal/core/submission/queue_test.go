@@ -78,10 +78,13 @@ func TestQueueFiltersBatches(t *testing.T) {
 	f.deliverBatches(99, 110, 4, early)
 	f.deliverBatches(99, 50, 4, skewed)
 	f.HandleBlock(&protocol.Block{Header: &protocol.Header{Slot: 99}, Batches: []*protocol.Batch{includedAfter}})
+	f.DropMergedBatches(isAlwaysMerged)
 	if actual := f.TakeBatches(100, f.limits); len(actual) != 3 || actual[0] != repeated || actual[1] != early || actual[2] != skewed {
 		t.Fatalf("expected the repeated, early and skewed batches, actual %d batches", len(actual))
 	}
+	f.HandleBlock(&protocol.Block{Header: &protocol.Header{Slot: 100}, Batches: []*protocol.Batch{repeated}})
 	f.deliverBatches(100, 101, 5, repeated)
+	f.DropMergedBatches(isAlwaysMerged)
 	expected := QueueStatistics{TakenCount: 3, DuplicateCount: 4, UnauthorizedCount: 1, StaleCount: 1}
 	if actual := f.GetStatistics(); actual != expected {
 		t.Fatalf("expected %+v, actual %+v", expected, actual)

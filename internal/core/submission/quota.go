@@ -292,12 +292,12 @@ func (r *Router) expectsRefusal(now time.Time, producer protocol.MemberIndex, si
 		(noticeAge < quotaNoticeLifetime && state.quotaBytes+noticeAge.Seconds()*r.getQuotaBytesPerSecond() < float64(min(sizeBytes, protocol.MaxBatchSizeBytes)))
 }
 
-// getQuotaEndTime returns until when most producers have reported that the member's quota is low.
+// getQuotaEndTime returns until when most producers, and more than can be lying, have reported that the member's quota is low.
 func (r *Router) getQuotaEndTime() time.Time {
 	times := make([]time.Time, len(r.epoch.Producers))
 	for index, producer := range r.epoch.Producers {
 		times[index] = r.history.getState(producer).lowQuotaUntil
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	return times[(len(times)-1)/2]
+	return times[min((len(times)-1)/2, len(times)-1-r.countFaultyProducers())]
 }

@@ -34,10 +34,6 @@ var reproducers = map[string]reproducer{
 		seedCount: 6, findViolation: findSlowInterval,
 		newConfig: selectAttack("echoed-threshold", simulator.Scenario{MemberCount: 20, LossPercent: 5, LinkMbit: 150}),
 	},
-	"equivocation-flood-exceeds-limit": {
-		firstSeed: 30003, seedCount: 40, findViolation: findSlowInterval,
-		newConfig: selectAttack("equivocation-flood", simulator.Scenario{MemberCount: 20, LossPercent: 5, Duration: 25 * time.Second}),
-	},
 	"network-change-is-slow":   {seedCount: 3, newConfig: newSingleLinkConfig, findViolation: findSlowInterval},
 	"resumption-on-long-paths": {seedCount: 3, newConfig: newQuorumRestartConfig, findViolation: findSlowResumption},
 }
