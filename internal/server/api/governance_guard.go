@@ -84,15 +84,27 @@ func findProposal(proposals []governance.Proposal, change *governance.Change) *g
 	return nil
 }
 
-// guardOpenProposal stands in for the rules of protocol version 3 if an earlier version opened proposal. It compares the
-// proposed keys only with those that were registered before that, so that a stolen key cannot invalidate its replacement.
+// guardOpenProposal refuses a change that would revert a later vote. It also stands in for the rules of protocol version 3 if an earlier version
+// opened proposal. It compares the proposed keys only with those that were registered before that, so that a stolen key cannot invalidate its replacement.
 func (s *governanceService) guardOpenProposal(current *protocol.Configuration, proposal *governance.Proposal, change *governance.Change) error {
 	transitions := s.Store.GetTransitions()
 	number := sort.Search(int(current.Number), func(number int) bool {
 		return transitions[number].Certificate.Checkpoint.LedgerSize > proposal.Position
 	})
 	opening, err := s.Network.GetEpoch(uint32(number))
-	if err != nil || opening.IsVersion3() {
+	if err != nil {
+		return err
+	}
+	var epochs []*protocol.Configuration
+	for laterNumber := opening.Number; laterNumber < current.Number; laterNumber++ {
+		epoch, err := s.Network.GetEpoch(laterNumber)
+		if err != nil {
+			return err
+		}
+		epochs = append(epochs, epoch.Configuration)
+	}
+	epochs = append(epochs, current)
+	if err := governance.CheckReversions(epochs, change); err != nil || opening.IsVersion3() {
 		return err
 	}
 	base := opening.Configuration
@@ -103,15 +115,7 @@ func (s *governanceService) guardOpenProposal(current *protocol.Configuration, p
 			return err
 		}
 	}
-	var epochs []*protocol.Configuration
-	for laterNumber := opening.Number; laterNumber < current.Number; laterNumber++ {
-		epoch, err := s.Network.GetEpoch(laterNumber)
-		if err != nil {
-			return err
-		}
-		epochs = append(epochs, epoch.Configuration)
-	}
-	return errors.Join(governance.CheckOverwrites(append(epochs, current), change, s.mayHaveUpdated), governance.CheckNewKeys(s.Network, base, next))
+	return errors.Join(governance.CheckOverwrites(epochs, change, s.mayHaveUpdated), governance.CheckNewKeys(s.Network, base, next))
 }
 
 // guardInterference keeps member, whose key may be stolen, from voiding the others' votes for a proposal against it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // PrepareProposal returns the form in which change is proposed. It has the effect of change, and is equal for all members.
@@ -11,8 +12,8 @@ func (s *State) PrepareProposal(change *governance.Change) *governance.Change {
 	return s.avoidOutdatedProposals(change)
 }
 
-// avoidOutdatedProposals returns change with as many empty updates as give it the hash of no outdated proposal. For one from
-// before protocol version 3, the ledger would otherwise count a vote, which nodes refuse.
+// avoidOutdatedProposals returns change with as many empty updates as give it the hash of no outdated proposal. For one that
+// only the nodes' guard finds outdated, the ledger would otherwise count a vote, which nodes refuse.
 func (s *State) avoidOutdatedProposals(change *governance.Change) *governance.Change {
 	var memberName string
 	switch {
@@ -21,7 +22,13 @@ func (s *State) avoidOutdatedProposals(change *governance.Change) *governance.Ch
 	case len(change.QuotaWeights) > 0:
 		memberName = change.QuotaWeights[0].Member
 	default:
-		return change // Its ReplacedHash changes with the values that it overwrites.
+		index := slices.IndexFunc(s.Current.Members, func(member *protocol.Member) bool {
+			return member.State == protocol.MemberActive && !slices.Contains(change.Remove, member.Name) && !slices.Contains(change.Suspend, member.Name)
+		})
+		if index < 0 {
+			return change
+		}
+		memberName = s.Current.Members[index].Name
 	}
 	for {
 		if proposal := s.FindProposal(change.ComputeHash().String()); proposal == nil || proposal.Problem == "" {
