@@ -130,7 +130,7 @@ func (s *queryService) readStatement(writer http.ResponseWriter, request *http.R
 	}
 	var document bytes.Buffer
 	var contentType []string
-	reservation := memoryReservation{budget: s.budget}
+	reservation := s.newReservation(request)
 	defer reservation.setSize(0)
 	err = s.historyWorkers.RunStep(request.Context(), func() (err error) {
 		// The page is held in memory, and each entry can have a memo.

@@ -24,7 +24,7 @@ func (s *submissionService) listApprovals(writer http.ResponseWriter, request *h
 	stream := newResponseStream(writer, jsonContentType)
 	defer stream.finishResponse()
 	stream.appendStrings(`{"approvals":[`)
-	for index, approval := range s.Tokens.ListApprovals() {
+	for index, approval := range s.Tokens.ListRelevantApprovals(s.Store.HasPermanentOutcome) {
 		if index > 0 {
 			stream.appendStrings(",")
 		}
@@ -69,8 +69,8 @@ func (s *submissionService) decideApproval(writer http.ResponseWriter, request *
 	if err != nil {
 		return err
 	}
-	if body.Status == client.ApprovalDeclined && state.Status.IsTerminal() && !isUnpaid(state) {
-		return s.describeDeclineOfSentPayment(approval, state) // It keeps the name of its approver.
+	if known, mayPay := s.findPayingState(state.Operation); body.Status == client.ApprovalDeclined && mayPay && known.Status.IsTerminal() {
+		return s.describeDeclineOfSentPayment(approval, state.Operation, known) // It keeps the name of its approver.
 	}
 	if approval, err = s.Tokens.DecideApproval(getToken(request), id, body.Status); err != nil {
 		return err
@@ -98,10 +98,21 @@ func describeLateDecline(approval tokenstore.Approval, status string) error {
 		"the payment of approval %s was sent before the decline, which cannot stop it; its status is %s", approval.ID, status)
 }
 
-func (s *submissionService) describeDeclineOfSentPayment(approval tokenstore.Approval, state outbox.State) error {
+// findPayingState returns the state of the ID of payment, and whether that is paid or can still be paid. The content does not
+// count: a resent message has another memo, and a node without the memo key cannot compare two encryptions.
+func (s *submissionService) findPayingState(payment *protocol.Operation) (_ outbox.State, mayPay bool) {
+	state, err := s.findState(payment.GetKey())
+	return state, err == nil && !isUnpaid(state) && state.Operation.Kind != protocol.KindCancellation
+}
+
+// describeDeclineOfSentPayment takes the state of the ID of payment, which is the operation of approval.
+func (s *submissionService) describeDeclineOfSentPayment(approval tokenstore.Approval, payment *protocol.Operation, state outbox.State) error {
 	description, err := s.describeCurrentState(state, true)
 	if err != nil {
 		return describeLateDecline(approval, "not known at this node")
+	} else if !s.hasEqualContent(state.Operation, payment) {
+		return newProblem(http.StatusConflict, client.CodeApprovalUsed, "id %s of approval %s was sent before the decline, which cannot stop it, with other content "+
+			"or with a memo that this node cannot compare; its status is %s", payment.ID, approval.ID, description.Status)
 	}
 	return describeLateDecline(approval, string(description.Status))
 }
@@ -112,16 +123,16 @@ func (s *submissionService) confirmDecline(ctx context.Context, declined tokenst
 	defer cancel()
 	switch state, isFinal := s.publishDecline(ctx, declined.ID, payment); {
 	case !isFinal:
-		return s.confirmDeclineWithPeers(ctx, declined.ID)
-	case !isUnpaid(state) && s.hasEqualContent(state.Operation, payment):
-		return s.describeDeclineOfSentPayment(declined, state)
+		return s.confirmDeclineWithPeers(ctx, declined.ID, payment)
+	case !isUnpaid(state):
+		return s.describeDeclineOfSentPayment(declined, payment, state)
 	}
 	return nil
 }
 
 // confirmDeclineWithPeers is confirmDecline without a final cancellation: for an offer, in a stall, without a payment key, and
 // before protocol version 4.
-func (s *submissionService) confirmDeclineWithPeers(ctx context.Context, id protocol.Hash) error {
+func (s *submissionService) confirmDeclineWithPeers(ctx context.Context, id protocol.Hash, payment *protocol.Operation) error {
 	approval, isConfirmed := s.Tokens.FindConfirmedDecline(id)
 	for ; !isConfirmed && ctx.Err() == nil; approval, isConfirmed = s.Tokens.FindConfirmedDecline(id) {
 		time.Sleep(declinePollInterval)
@@ -134,9 +145,16 @@ func (s *submissionService) confirmDeclineWithPeers(ctx context.Context, id prot
 		return err
 	}
 	mayHaveRemoteAttempt := s.isOffer(state.Operation) || !s.isOnlyNode()
+	known, mayPay := s.findPayingState(payment)
+	other, hasOtherApproval := s.findOtherApproval(id, payment)
 	switch {
-	case isSent && !isUnpaid(state):
-		return s.describeDeclineOfSentPayment(approval, state)
+	case mayPay:
+		return s.describeDeclineOfSentPayment(approval, payment, known)
+	case hasOtherApproval && other.IsUsed:
+		return describeLateDecline(other, "not known at this node")
+	case hasOtherApproval:
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"approval %s is declined, but id %s can still pay under approval %s; decline that too, and repeat the request", id, payment.ID, other.ID)
 	case approval.IsUsed && (!isSent || mayHaveRemoteAttempt):
 		return describeLateDecline(approval, "not known at this node")
 	case s.mayHaveUnrecordedUse(approval, state.Operation) && mayHaveRemoteAttempt: // The record of its approval may be missing too.
@@ -150,6 +168,19 @@ func (s *submissionService) confirmDeclineWithPeers(ctx context.Context, id prot
 			id, approval.RequestedBy)
 	}
 	return nil
+}
+
+// findOtherApproval returns an approval other than that with id under which a node can pay, or may have paid, the ID of payment.
+func (s *submissionService) findOtherApproval(id protocol.Hash, payment *protocol.Operation) (_ tokenstore.Approval, isFound bool) {
+	if s.isOffer(payment) || s.Store.HasPermanentOutcome(payment.GetKey()) { // Each offer under one ID has its own decline.
+		return tokenstore.Approval{}, false
+	}
+	for _, other := range s.Tokens.ListPaymentApprovals(payment.GetKey()) {
+		if other.ID != id && (other.Decision == tokenstore.Approved || (other.IsUsed && !s.isOnlyNode())) {
+			return other, true
+		}
+	}
+	return tokenstore.Approval{}, false
 }
 
 // mayHaveUnrecordedUse reports whether approval.IsUsed may miss a use. A repeated offer recreates an approval that a

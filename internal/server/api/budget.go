@@ -38,23 +38,13 @@ var requestClasses = [classHealth]struct {
 // response without its wait. Each holds about 20 KB, so a stall would otherwise fill the heap.
 const maxWaitingRequestCount = 16_000
 
-// Request bodies and statement pages share one memory budget. A lower priority is refused at a lower
-// total, which leaves the difference to the higher ones.
-const (
-	historyMemoryLimitBytes   = 64 << 20
-	largeBodyMemoryLimitBytes = 128 << 20
-	smallBodyMemoryLimitBytes = 160 << 20
-	// rootBodyMemoryLimitBytes is for the small bodies of the root token, such as the revocation of a payment key.
-	rootBodyMemoryLimitBytes = 176 << 20
-)
-
 // budget bounds what all clients together can take from consensus and storage (journal/decisions/api/api-budget.md).
 type budget struct {
 	httpServer    *httpserver.Server
 	requestCounts [classHealth]atomic.Int64
 	shareMutex    sync.Mutex
 	requestShares [classHealth]httpserver.TokenShares
-	memoryBytes   atomic.Int64
+	memoryBudget
 	// liveWorkers serve the event streams that follow the head, so that they never queue behind history.
 	historyWorkers, liveWorkers *httpserver.WorkerPool
 	// largeWrites is a semaphore of the event streams whose write has several steps.
@@ -65,6 +55,7 @@ func newBudget(registerer prometheus.Registerer, connectionLimit int) *budget {
 	metrics := promauto.With(registerer)
 	httpServer := httpserver.NewServer(registerer, connectionLimit)
 	b := &budget{httpServer: httpServer, historyWorkers: httpServer.NewWorkerPool("history"), liveWorkers: httpServer.NewWorkerPool("live")}
+	b.tokenMemoryBytes = map[*tokenstore.Token]int64{}
 	b.largeWrites = make(chan struct{}, maxLargeWriteCount)
 	for class := range b.requestShares {
 		b.requestShares[class] = httpserver.TokenShares{}
@@ -108,30 +99,4 @@ func (b *budget) releaseRequest(class requestClass, token *tokenstore.Token) {
 // requests that wait through a stall never keep out another, such as the governance action that ends it.
 func (b *budget) canWait() bool {
 	return b.requestCounts[classInteractive].Load() <= maxWaitingRequestCount && b.httpServer.CanWait()
-}
-
-// memoryReservation is one request's share of the memory budget.
-type memoryReservation struct {
-	budget    *budget
-	sizeBytes int64
-}
-
-// growToSize refuses if the sum of all reservations would exceed limitBytes.
-func (r *memoryReservation) growToSize(sizeBytes, limitBytes int64) error {
-	if sizeBytes <= r.sizeBytes {
-		return nil
-	}
-	totalBytes := r.budget.memoryBytes.Add(sizeBytes - r.sizeBytes)
-	if totalBytes > limitBytes {
-		r.budget.memoryBytes.Add(r.sizeBytes - sizeBytes)
-		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "the requests in progress hold the memory budget of %d bytes", limitBytes)
-	}
-	r.sizeBytes = sizeBytes
-	return nil
-}
-
-// setSize records memory that is already allocated or freed.
-func (r *memoryReservation) setSize(sizeBytes int64) {
-	r.budget.memoryBytes.Add(sizeBytes - r.sizeBytes)
-	r.sizeBytes = sizeBytes
 }

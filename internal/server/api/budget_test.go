@@ -24,6 +24,7 @@ import (
 
 func TestSmallSubmissionsOutrankLargeOnesAndHistory(t *testing.T) {
 	b := newBudget(nil, httpserver.MaxConnectionCount)
+	held := memoryReservation{budget: b}
 	readBody := func(sizeBytes int) error {
 		body := b.meterBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", strings.NewReader(strings.Repeat(" ", sizeBytes))))
 		defer body.setSize(0)
@@ -33,7 +34,7 @@ func TestSmallSubmissionsOutrankLargeOnesAndHistory(t *testing.T) {
 	for heldBytes, expected := range map[int64][3]bool{
 		0: {}, historyMemoryLimitBytes: {true}, largeBodyMemoryLimitBytes: {true, true}, smallBodyMemoryLimitBytes: {true, true, true},
 	} {
-		b.memoryBytes.Store(heldBytes)
+		held.setSize(heldBytes)
 		page := memoryReservation{budget: b}
 		var actual [3]bool
 		for index, err := range []error{page.growToSize(1, historyMemoryLimitBytes), readBody(2 * maxItemBodyBytes), readBody(200)} {

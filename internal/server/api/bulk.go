@@ -143,6 +143,9 @@ func (s *submissionService) submitBatch(writer http.ResponseWriter, request *htt
 	if err != nil {
 		return withReason("FF01", newFieldProblem(http.StatusBadRequest, "batch", "%v", err))
 	}
+	if err := getMeteredBody(request).growRequestToSize(int64(len(batch.Operations)) * itemMemoryBytes); err != nil {
+		return err
+	}
 	if batch.NeedsVersion4 && !s.Network.GetCurrentEpoch().IsVersion4() {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the batch needs protocol version 4, which is not active yet")
 	}

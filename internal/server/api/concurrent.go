@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -15,6 +16,10 @@ func (s *submissionService) serveConcurrently(writer http.ResponseWriter, reques
 	writer.Header().Set("X-Accel-Buffering", "no")
 	stream := newNegotiatedStream(writer, request, jsonLinesContentType)
 	defer stream.finishResponse()
+	if stream.Cap() > len(bulk.itemErrors)*itemMemoryBytes { // The request holds the buffer while it waits, and is charged only for its items.
+		releaseBuffer(stream.Buffer)
+		stream.Buffer = new(bytes.Buffer)
+	}
 	var transfer client.Operation
 	writeResult := func(itemIndex int, result outbox.Result) {
 		if result.Err == nil {

@@ -30,6 +30,8 @@ const (
 	// and at most maxBulkMemoryBytes of it are kept.
 	maxBulkBodyBytes   = 128 << 20
 	maxBulkMemoryBytes = 48 << 20
+	// bulkBufferMemoryBytes covers the read buffers that a bulk request holds until the end of its body.
+	bulkBufferMemoryBytes = 2 * chunkSizeBytes
 )
 
 var (
@@ -52,6 +54,9 @@ func decodeBody(writer http.ResponseWriter, request *http.Request, maxSizeBytes 
 	defer releaseBuffer(buffer)
 	if _, err := buffer.ReadFrom(http.MaxBytesReader(writer, request.Body, maxSizeBytes)); err != nil {
 		return describeDecodingError(err)
+	}
+	if err := getMeteredBody(request).growRequestToSize(estimateJSONMemory(buffer.Bytes())); err != nil {
+		return err
 	}
 	return decodeObject(buffer.Bytes(), destination)
 }
@@ -144,7 +149,7 @@ var bulkDecoderPool = sync.Pool{New: func() any { return new(jsontext.Decoder) }
 // buffer a value of any size.
 type itemReader struct {
 	io.Reader
-	itemSizeBytes int
+	itemSizeBytes, maxItemSizeBytes int
 }
 
 func (r *itemReader) Read(buffer []byte) (int, error) {
@@ -153,6 +158,7 @@ func (r *itemReader) Read(buffer []byte) (int, error) {
 	}
 	size, err := r.Reader.Read(buffer)
 	r.itemSizeBytes += size
+	r.maxItemSizeBytes = max(r.maxItemSizeBytes, r.itemSizeBytes)
 	return size, err
 }
 
@@ -161,18 +167,53 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 	if request.ContentLength > maxBulkBodyBytes {
 		return describeDecodingError(&http.MaxBytesError{Limit: maxBulkBodyBytes})
 	}
+	memory := getMeteredBody(request)
+	buffers := memory.budget.newReservation(request)
+	defer buffers.setSize(0)
+	if err := buffers.growRequestToSize(bulkBufferMemoryBytes); err != nil {
+		return err
+	}
+	var heldBytes int64
+	var refusal error
+	// After a refusal the body is still read, because an HTTP/1.1 client that is sending would get a connection reset.
+	visitWithinBudget := func(item *T, err error) {
+		if heldBytes += itemMemoryBytes; refusal == nil {
+			refusal = memory.growRequestToSize(heldBytes)
+		}
+		if refusal == nil {
+			visit(item, err)
+		}
+	}
 	buffered := bulkReaderPool.Get().(*bufio.Reader)
 	buffered.Reset(http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes))
 	defer bulkReaderPool.Put(buffered)
 	defer buffered.Reset(nil)
+	decodeItems := func(body *bufio.Reader, arrayName string, visit func(*T, error)) error {
+		return decodeJSONItems(body, arrayName, visit)
+	}
 	if listsProtobuf(request, "Content-Type") {
 		// A protobuf list has no terminator, and a proxy can end an aborted upload as if it were complete.
 		if request.ContentLength < 0 {
 			return newProblem(http.StatusLengthRequired, client.CodeMalformedRequest, "a protobuf body needs a Content-Length; nothing was submitted")
 		}
-		return decodeProtobufItems(buffered, arrayName, visit)
+		decodeItems = decodeProtobufItems
 	}
-	return decodeJSONItems(buffered, arrayName, visit)
+	err := decodeItems(buffered, arrayName, visitWithinBudget)
+	return cmp.Or(err, refusal)
+}
+
+// visitItem decodes one item into decoded, which it clears afterwards, so that a request that waits for its next item
+// holds none. An item has the size limit of one operation, because its arrays can take 32 times their encoded size.
+func visitItem[T any](item []byte, decoded *T, decode func([]byte, any) error, visit func(*T, error)) {
+	if len(item) > maxOperationBodyBytes {
+		visit(decoded, describeDecodingError(&http.MaxBytesError{Limit: maxOperationBodyBytes}))
+	} else if err := decode(item, decoded); err != nil {
+		visit(decoded, describeDecodingError(err))
+	} else {
+		visit(decoded, nil)
+	}
+	var zero T
+	*decoded = zero
 }
 
 func newItemCountProblem(arrayName string) *client.Problem {
@@ -185,13 +226,17 @@ func newItemCountProblem(arrayName string) *client.Problem {
 func decodeJSONItems[T any](body io.Reader, arrayName string, visit func(*T, error)) error {
 	reader := &itemReader{Reader: body}
 	decoder := bulkDecoderPool.Get().(*jsontext.Decoder)
-	defer bulkDecoderPool.Put(decoder)
+	defer func() {
+		if reader.maxItemSizeBytes <= chunkSizeBytes { // The next request would not be charged for a larger buffer.
+			bulkDecoderPool.Put(decoder)
+		}
+	}()
 	// The outer decoder is lenient so that these two errors fail only their item.
 	decoder.Reset(reader, jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 	if err := expectTokens(decoder, arrayName, "{", `"`+arrayName+`"`, "["); err != nil {
 		return err
 	}
-	var decoded, zero T
+	var decoded T
 	for itemCount := 0; decoder.PeekKind() != ']'; itemCount++ {
 		item, err := decoder.ReadValue()
 		if err != nil {
@@ -200,9 +245,8 @@ func decodeJSONItems[T any](body io.Reader, arrayName string, visit func(*T, err
 		if itemCount == client.MaxBulkTransferCount {
 			return newItemCountProblem(arrayName)
 		}
-		reader.itemSizeBytes, decoded = 0, zero
-		err = decodeObject(item, &decoded)
-		visit(&decoded, err)
+		reader.itemSizeBytes = 0
+		visitItem(item, &decoded, decodeObject, visit)
 	}
 	if err := expectTokens(decoder, arrayName, "]", "}"); err != nil {
 		return err

@@ -2,9 +2,7 @@ package api
 
 import (
 	"errors"
-	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -22,7 +20,7 @@ func FuzzBadBodyIsTheClientsError(f *testing.F) {
 			}
 		}
 		requireClientError(decodeObject([]byte(body), new(client.ExchangeRequest)))
-		request := httptest.NewRequest(http.MethodPost, "/", strings.NewReader(body))
+		request := newMeteredRequest(newBudget(nil, 1), "application/json", body)
 		err := decodeBulk(httptest.NewRecorder(), request, "transfers", func(_ *client.TransferRequest, err error) { requireClientError(err) })
 		requireClientError(err)
 	})

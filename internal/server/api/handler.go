@@ -176,7 +176,7 @@ func (s *server) callHandler(writer http.ResponseWriter, request *http.Request, 
 		body := s.meterBody(writer, request)
 		defer body.setSize(0)
 		// net/http inspects the original request's body to decide whether the connection is reusable.
-		request = request.WithContext(request.Context())
+		request = request.WithContext(context.WithValue(request.Context(), bodyKey{}, body))
 		request.Body = body
 	}
 	if route.method == http.MethodGet && httpserver.IsNamedToken(token) {

@@ -46,7 +46,7 @@ func (s *queryService) writePage(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	var document bytes.Buffer
-	memory := memoryReservation{budget: s.budget}
+	memory := s.newReservation(request)
 	defer memory.setSize(0)
 	err = s.historyWorkers.RunStep(request.Context(), func() error {
 		if err := memory.growToSize(int64(limit)*protocol.MaxMemoBytes, historyMemoryLimitBytes); err != nil {

@@ -21,9 +21,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// messageMemoryFactor is the memory of a message's plan and report per byte of the message (journal/decisions/api/iso20022.md).
-const messageMemoryFactor = 6
-
 var xmlContentType = []string{"application/xml"}
 
 // flagReplacer names the query parameters in the errors of paymentfile, which name the flags of transfer --file.
@@ -94,7 +91,7 @@ func (s *submissionService) submitMessage(writer http.ResponseWriter, request *h
 	if err != nil {
 		return err
 	}
-	memory := memoryReservation{budget: s.budget}
+	memory := s.newReservation(request)
 	defer memory.setSize(0)
 	node := &localNode{submissionService: s, request: request}
 	planCtx, release := newRevocableContext(request)
@@ -124,7 +121,7 @@ func (s *submissionService) cancelFile(writer http.ResponseWriter, request *http
 		return err
 	}
 	node := &localNode{submissionService: s, request: request, deadline: time.Now().Add(defaultWaitTimeout)}
-	cancellation, err := paymentfile.CancelPayments(request.Context(), node, nil, paymentfile.Options{Reference: body.Reference})
+	cancellation, err := paymentfile.CancelPayments(request.Context(), ownFileNode{node}, nil, paymentfile.Options{Reference: body.Reference})
 	if errors.Is(err, errWaitEnded) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	} else if err != nil {
@@ -135,17 +132,20 @@ func (s *submissionService) cancelFile(writer http.ResponseWriter, request *http
 
 // planMessage gives a large message the memory limit of a bulk request and the CPU share of a history read.
 func (n *localNode) planMessage(ctx context.Context, data []byte, options paymentfile.Options, memory *memoryReservation) (plan *paymentfile.Plan, err error) {
-	limitBytes := int64(smallBodyMemoryLimitBytes)
 	if len(data) > maxOperationBodyBytes {
-		limitBytes = largeBodyMemoryLimitBytes
 		options.RunStep = func(step func() error) error { return n.historyWorkers.RunStep(ctx, step) }
 	}
-	if err = memory.growToSize(messageMemoryFactor*int64(len(data)), limitBytes); err == nil {
+	if err = memory.growRequestToSize(estimateParsingMemory(data)); err == nil {
 		plan, err = paymentfile.NewPlan(ctx, n, data, options)
 	}
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), err) // The cause of a node's restart is no defect of the message.
 	}
+	planBytes := estimatePlanMemory(data, len(plan.Results))
+	if err := memory.growRequestToSize(planBytes); err != nil {
+		return nil, err
+	}
+	memory.setSize(planBytes)
 	// The command reports a skipped transaction in its exit status, but a pacs.002 leaves it out.
 	if index := slices.IndexFunc(plan.Results, func(result paymentfile.Result) bool { return result.Status == paymentfile.StatusSkipped }); index >= 0 {
 		return nil, withReason("DNOR", newProblem(http.StatusUnprocessableEntity, client.CodeMessageRefused, "nothing was sent: transaction %d: %s", index+1, plan.Results[index].ReasonDetail))

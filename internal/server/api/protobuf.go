@@ -90,7 +90,7 @@ func (s *responseStream) appendProtobufItem(item any) {
 // decodeProtobufItems is decodeJSONItems for a protobuf list.
 func decodeProtobufItems[T any](body *bufio.Reader, arrayName string, visit func(*T, error)) error {
 	reader := protobuf.ListReader{Source: body, MaxItemSizeBytes: maxItemBodyBytes}
-	var decoded, zero T
+	var decoded T
 	for itemCount := 0; ; itemCount++ {
 		item, err := reader.ReadItem()
 		switch {
@@ -105,11 +105,7 @@ func decodeProtobufItems[T any](body *bufio.Reader, arrayName string, visit func
 		case itemCount == client.MaxBulkTransferCount:
 			return newItemCountProblem(arrayName)
 		}
-		decoded = zero
-		if err = protobuf.DecodeRequest(item, &decoded); err != nil {
-			err = describeDecodingError(err)
-		}
-		visit(&decoded, err)
+		visitItem(item, &decoded, protobuf.DecodeRequest, visit)
 	}
 }
 

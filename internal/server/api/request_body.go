@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
-	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 // bodyIdleTimeout ends a large upload that has stopped, so that it releases its memory.
@@ -16,22 +15,28 @@ const bodyIdleTimeout = 10 * time.Second
 type meteredBody struct {
 	io.ReadCloser
 	memoryReservation
+	readBytes int64
 	// controller is nil for a small body, for which a deadline per read would cost more than it saves.
 	controller *http.ResponseController
 	deadline   time.Time
-	// token is nil outside /v1. A slow upload must not outlast its revocation or expiry.
-	token *tokenstore.Token
 	// err is permanent. A deadline that was set after the end of the body would cancel the request's wait.
 	err error
 }
 
 func (b *budget) meterBody(writer http.ResponseWriter, request *http.Request) *meteredBody {
-	body := &meteredBody{ReadCloser: request.Body, memoryReservation: memoryReservation{budget: b}}
-	body.token, _ = request.Context().Value(tokenKey{}).(*tokenstore.Token)
+	body := &meteredBody{ReadCloser: request.Body, memoryReservation: b.newReservation(request)}
 	if request.ContentLength < 0 || request.ContentLength > maxOperationBodyBytes {
 		body.controller, body.deadline = http.NewResponseController(writer), time.Now().Add(httpserver.ReadTimeout)
 	}
 	return body
+}
+
+type bodyKey struct{}
+
+// getMeteredBody returns the body of a POST request, whose reservation lasts until the handler returns. Its size is the
+// greatest of the estimates that the handler has passed to growRequestToSize.
+func getMeteredBody(request *http.Request) *meteredBody {
+	return request.Context().Value(bodyKey{}).(*meteredBody)
 }
 
 func (b *meteredBody) Read(buffer []byte) (sizeBytes int, _ error) {
@@ -43,16 +48,11 @@ func (b *meteredBody) Read(buffer []byte) (sizeBytes int, _ error) {
 		_ = b.controller.SetReadDeadline(time.Now().Add(min(bodyIdleTimeout, time.Until(b.deadline))))
 	}
 	sizeBytes, b.err = b.ReadCloser.Read(buffer)
-	heldBytes, limitBytes := min(b.sizeBytes+int64(sizeBytes), maxBulkMemoryBytes), int64(smallBodyMemoryLimitBytes)
-	if heldBytes > maxItemBodyBytes {
-		limitBytes = largeBodyMemoryLimitBytes
-	} else if b.token != nil && b.token.IsRoot() {
-		limitBytes = rootBodyMemoryLimitBytes
-	}
-	if err := b.growToSize(heldBytes, limitBytes); err != nil {
+	b.readBytes += int64(sizeBytes)
+	if err := b.growRequestToSize(min(b.readBytes, maxBulkMemoryBytes)); err != nil {
 		sizeBytes, b.err = 0, err
 	}
-	if b.token != nil && !b.token.IsValid() {
+	if b.token != nil && !b.token.IsValid() { // A slow upload must not outlast a revocation or an expiry.
 		sizeBytes, b.err = 0, describeInvalidToken(b.token)
 	}
 	return sizeBytes, b.err

@@ -49,8 +49,17 @@ func (s *submissionService) beginSignedSubmission(request *http.Request, operati
 		return submitOptions
 	}
 	submitOptions.RowErrors = s.listDeclineRefusals(spending, operations)
+	ownershipErrors := s.listOwnershipErrors(token, operations)
 	var denial error
+	for index, err := range ownershipErrors {
+		submitOptions.RowErrors[index], denial = err, err
+	}
 	submitOptions.Authorize = func(indexes ...int) error {
+		for _, index := range indexes { // A client-signed batch has no RowErrors.
+			if err := ownershipErrors[index]; err != nil {
+				return err
+			}
+		}
 		err := authorizeAttempts(spending, indexes)
 		denial = cmp.Or(denial, err)
 		return err

@@ -10,8 +10,8 @@ import (
 const (
 	// rootReserveDivisor keeps that fraction of each limit from the named tokens together.
 	rootReserveDivisor = 32
-	// maxHeldToFreeRatio lets one token use most of a limit, but leave a part to each further token.
-	maxHeldToFreeRatio = 16
+	// MaxHeldToFreeRatio lets one token use most of a limit, but leave a part to each further token.
+	MaxHeldToFreeRatio = 16
 	// readerShareDivisor keeps a token that cannot submit far below the load at which payments lose their waits.
 	readerShareDivisor = 4
 )
@@ -27,7 +27,7 @@ func (s TokenShares) AcquireShare(token *tokenstore.Token, usedCount, limit int,
 	if !IsNamedToken(token) {
 		return nil
 	}
-	maxCount := maxHeldToFreeRatio * (limit - limit/rootReserveDivisor - usedCount)
+	maxCount := MaxHeldToFreeRatio * (limit - limit/rootReserveDivisor - usedCount)
 	if isUsedByPayments && !token.HasScope(client.ScopeSubmit) {
 		maxCount = min(maxCount, limit/readerShareDivisor)
 	}

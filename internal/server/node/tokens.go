@@ -65,7 +65,7 @@ func (n *node) openTokens() error {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_tokens", Help: "Named tokens, including revoked ones."},
 		func() float64 { return float64(n.tokens.CountTokens()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "lindqvist_api_waiting_approvals", Help: "Payments that wait for a second token's approval."},
-		func() float64 { return float64(n.tokens.CountWaitingApprovals()) })
+		func() float64 { return float64(n.tokens.CountWaitingApprovals(n.state.HasPermanentOutcome)) })
 	return err
 }
 

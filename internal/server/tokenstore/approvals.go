@@ -58,6 +58,15 @@ type Approval struct {
 // getRequestTime returns the ledger time of the requesting node at the first request.
 func (a *Approval) getRequestTime() time.Time { return a.ExpiresAt.Add(-approvalLifetime) }
 
+// decodePaymentKey returns the key of the operation, or zero if that is malformed.
+func (a *Approval) decodePaymentKey() protocol.OperationKey {
+	operation, err := codec.Decode(a.EncodedOperation, protocol.ReadOperation)
+	if err != nil {
+		return protocol.OperationKey{}
+	}
+	return operation.GetKey()
+}
+
 // ComputePaymentID identifies t and the content of payment, and is the ID of its approval. It uses a key that no
 // response has, so that an ID confirms no guess of a memo.
 func (t *Token) ComputePaymentID(payment Payment) protocol.Hash {
@@ -133,6 +142,8 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 		s.waitingCounts[merged.TokenHash]++
 	}
 	s.approvals[merged.ID] = merged
+	key := merged.decodePaymentKey()
+	s.approvalIDsByPayment[key] = append(s.approvalIDsByPayment[key], merged.ID)
 	if !isKnown || merged.Decision != known.Decision || merged.ApproverHash != known.ApproverHash || merged.IsUsed != known.IsUsed || merged.IsUntracked != known.IsUntracked {
 		s.stateFile.version.Add(1)
 	}
@@ -176,6 +187,11 @@ func (s *Store) deleteApprovalLocked(approval Approval) {
 		s.waitingCounts[approval.TokenHash]--
 	}
 	delete(s.approvals, approval.ID)
+	key := approval.decodePaymentKey()
+	s.approvalIDsByPayment[key] = slices.DeleteFunc(s.approvalIDsByPayment[key], func(id protocol.Hash) bool { return id == approval.ID })
+	if len(s.approvalIDsByPayment[key]) == 0 {
+		delete(s.approvalIDsByPayment, key)
+	}
 }
 
 func (s *Store) deleteExpiredApprovalsLocked() {
@@ -215,9 +231,28 @@ func (s *Store) ListApprovals() []Approval {
 	return approvals
 }
 
-// CountWaitingApprovals returns the number of approvals without a decision.
-func (s *Store) CountWaitingApprovals() int {
-	return len(slices.DeleteFunc(s.ListApprovals(), func(approval Approval) bool { return approval.Decision != Waiting }))
+// ListPaymentApprovals returns the approvals of the operations with key. Each token and each content has its own.
+func (s *Store) ListPaymentApprovals(key protocol.OperationKey) (approvals []Approval) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range s.approvalIDsByPayment[key] {
+		if approval, err := s.findApprovalLocked(id); err == nil {
+			approvals = append(approvals, approval)
+		}
+	}
+	return approvals
+}
+
+// ListRelevantApprovals is ListApprovals without the undecided ones whose ID has a permanent outcome, which no decision can change.
+func (s *Store) ListRelevantApprovals(hasOutcome func(protocol.OperationKey) bool) []Approval {
+	return slices.DeleteFunc(s.ListApprovals(), func(approval Approval) bool {
+		return approval.Decision == Waiting && hasOutcome(approval.decodePaymentKey())
+	})
+}
+
+// CountWaitingApprovals returns the number of ListRelevantApprovals without a decision.
+func (s *Store) CountWaitingApprovals(hasOutcome func(protocol.OperationKey) bool) int {
+	return len(slices.DeleteFunc(s.ListRelevantApprovals(hasOutcome), func(approval Approval) bool { return approval.Decision != Waiting }))
 }
 
 // DecideApproval durably sets the status of an approval, as in client.ApprovalRequest.

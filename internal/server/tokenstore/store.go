@@ -66,6 +66,8 @@ type Store struct {
 
 	mutex     sync.Mutex
 	approvals map[protocol.Hash]Approval
+	// approvalIDsByPayment indexes approvals by the key of their operation.
+	approvalIDsByPayment map[protocol.OperationKey][]protocol.Hash
 	// waitingCounts is the number of undecided approvals by the hash of their token.
 	waitingCounts map[protocol.Hash]int
 	// approvalHolds are the approvals that requests in progress may still use. The file counts them as used.
@@ -86,7 +88,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, openedAt: time.Now(), approvals: map[protocol.Hash]Approval{}, waitingCounts: map[protocol.Hash]int{}, approvalHolds: map[*Spending][]protocol.Hash{},
 		usages: map[usageKey]*usage{}, importTimes: map[protocol.PublicKey]time.Time{}, peerProofs: map[protocol.PublicKey]protocol.Hash{},
-		deferred: map[protocol.PublicKey]deferredState{},
+		deferred: map[protocol.PublicKey]deferredState{}, approvalIDsByPayment: map[protocol.OperationKey][]protocol.Hash{},
 	}
 	s.root = s.newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
 	s.root.isRoot = true
