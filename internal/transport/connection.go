@@ -41,12 +41,24 @@ type connection struct {
 	datagrams                              *datagram.Session // Nil unless both hellos offered one.
 }
 
-// getLastHeardAtLocked returns when bytes last arrived. Backpressure from Handle is not the peer's silence.
-func (c *connection) getLastHeardAtLocked(now time.Duration) time.Duration {
+// getLastReadAt returns when bytes last arrived over TCP. Backpressure from Handle is not the peer's silence.
+func (c *connection) getLastReadAt(now time.Duration) time.Duration {
 	if c.isHandling.Load() {
 		return now
 	}
-	return max(time.Duration(c.socket.lastReadAtNs.Load()), c.getLastDatagramAckAtLocked(now))
+	return time.Duration(c.socket.lastReadAtNs.Load())
+}
+
+// getLastHeardAtLocked returns when the peer last showed that it is live.
+func (c *connection) getLastHeardAtLocked(now time.Duration) time.Duration {
+	return max(c.getLastReadAt(now), c.getLastDatagramAckAtLocked(now))
+}
+
+// isReplyOverdueLocked ignores the time before resumedAt. Datagrams only postpone the timeout, because some types need TCP.
+func (c *connection) isReplyOverdueLocked(now, resumedAt time.Duration) bool {
+	timing, since := &c.peer.transport.timing, max(c.awaitsReplySince, resumedAt)
+	return c.awaitsReplySince != 0 &&
+		(now-since > timing.datagramReplyTimeout || now-max(since, c.getLastDatagramAckAtLocked(now)) > timing.replyTimeout)
 }
 
 func (c *connection) readFrames() {
@@ -171,7 +183,7 @@ func (c *connection) takeFrames(buffers *writeBuffers) bool {
 		t.metrics.lanes[c.lane].sentMessages.Add(float64(len(buffers.frames)))
 		c.lastMessageAtNs.Store(int64(now))
 	}
-	if expectsReply && c.getLastHeardAtLocked(now) >= c.awaitsReplySince {
+	if expectsReply && c.getLastReadAt(now) >= c.awaitsReplySince {
 		c.awaitsReplySince = now
 	}
 	c.lastWriteAt = now

@@ -27,7 +27,7 @@ const (
 	PathTCPFallback Path = "tcp_fallback"
 )
 
-var datagramLanes = [...]Lane{datagram.ClassControl: LaneControl, datagram.ClassBulk: LaneBlock}
+var datagramLanes = [...]Lane{datagram.ClassControl: LaneControl, datagram.ClassBulk: LaneBlock, datagram.ClassHistory: LaneHistory}
 
 // listenForDatagrams binds the UDP port with the number of the TCP port. Without it the node works as behind a firewall that
 // blocks UDP, so a failure does not prevent its start.
@@ -36,7 +36,7 @@ func (t *Transport) listenForDatagrams() {
 		return
 	}
 	endpoint, err := datagram.Listen(datagram.Config{
-		Address: net.UDPAddrFromAddrPort(t.listener.Addr().(*net.TCPAddr).AddrPort()), Pacer: t.pacer,
+		Address: net.UDPAddrFromAddrPort(t.listener.Addr().(*net.TCPAddr).AddrPort()), Pacer: t.pacer, GetMaxFaultyCount: t.countMaxFaultyPeers,
 		Registerer: t.config.Registerer, SentBytes: t.metrics.sentDatagramBytes, ReceivedBytes: t.metrics.receivedDatagramBytes,
 	})
 	if err != nil {
@@ -49,64 +49,107 @@ func (t *Transport) listenForDatagrams() {
 	}
 }
 
+// countMaxFaultyPeers returns a third of the signers to which this node keeps a block lane, and so can have a datagram session.
+func (t *Transport) countMaxFaultyPeers() int {
+	epoch, signerCount := t.membership.Load().epoch, 0
+	for _, signer := range epoch.Signers {
+		if selectWarmLanes(epoch, t.config.Self, signer)[LaneBlock] {
+			signerCount++
+		}
+	}
+	return (signerCount - 1) / 3
+}
+
 // offersDatagrams requires a bare TCP socket, because datagrams would bypass whatever wraps it, such as the lab's emulated link.
 func (c *connection) offersDatagrams() bool {
 	_, isBareSocket := c.socket.Conn.(*net.TCPConn)
 	return isBareSocket && c.peer.transport.endpoint != nil && c.lane == LaneBlock && !c.peer.isRemoved
 }
 
-// findDatagramAddress returns the address at which this node dials the peer of c.
-func (c *connection) findDatagramAddress() (netip.AddrPort, error) {
+// findDatagramAddress returns an address at which this node dials the peer of c: that of the connection if possible, which
+// isConnected reports, and otherwise another one for each attemptCount.
+func (c *connection) findDatagramAddress(attemptCount int) (address netip.AddrPort, isConnected bool, err error) {
 	remote := c.socket.RemoteAddr().(*net.TCPAddr).AddrPort()
 	if c.isDialer {
-		return remote, nil
+		return remote, true, nil
 	}
 	addresses, err := c.peer.transport.resolveAddress(c.peer)
 	if err != nil {
-		return remote, err
+		return remote, false, err
 	}
-	connectedIndex := slices.IndexFunc(addresses, func(text string) bool {
-		address, err := netip.ParseAddrPort(text)
-		return err == nil && address.Addr() == remote.Addr().Unmap()
+	index := slices.IndexFunc(addresses, func(text string) bool {
+		candidate, err := netip.ParseAddrPort(text)
+		return err == nil && candidate.Addr() == remote.Addr().Unmap()
 	})
-	address, err := net.ResolveUDPAddr("udp", addresses[max(0, connectedIndex)]) // With a Config.Dial, it can still be a host name.
-	if err != nil {
-		return remote, err
+	if isConnected = index >= 0; !isConnected {
+		// A nameserver may rotate its records.
+		addresses, index = slices.Sorted(slices.Values(addresses)), attemptCount%len(addresses)
 	}
-	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port()), nil
+	resolved, err := net.ResolveUDPAddr("udp", addresses[index]) // With a Config.Dial, it can still be a host name.
+	if err != nil {
+		return remote, false, err
+	}
+	return netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port()), isConnected, nil
 }
 
-// openDatagramSession runs once per connection, because a second session would have the same keys.
-func (c *connection) openDatagramSession() {
-	p, t := c.peer, c.peer.transport
-	address, err := c.findDatagramAddress()
+// maintainDatagramSession opens the session of c. Until that has the connection's address, it repeats the look-up whenever
+// the session is missing or blocked. It runs once per connection, because a second session would have the same keys.
+func (c *connection) maintainDatagramSession() {
+	t := c.peer.transport
 	var session *datagram.Session
-	if err == nil {
-		state := c.session.ConnectionState()
-		session, err = t.endpoint.OpenSession(datagram.SessionConfig{
-			Export: state.ExportKeyingMaterial, IsTLSClient: c.isDialer, Peer: int(p.index), Address: address,
-			HandleMessage: c.handleDatagramFrame,
-			HandleFallback: func(class datagram.Class, frame []byte) {
-				p.enqueueFrame(datagramLanes[class], queuedFrame{frame: frame, queuedAt: t.getUptime()})
-			},
-			HandleError: func(err error) { p.closeConnection(c, c.rejectMessage(datagramCapability, err)) },
-		})
+	for attemptCount := 0; ; attemptCount++ {
+		address, isConnected, err := c.findDatagramAddress(attemptCount)
+		switch {
+		case err != nil:
+			t.config.Logger.Debug("could not find the address for datagrams", "peer", c.peer.index, "error", err)
+		case session != nil:
+			session.SetAddress(address)
+		default:
+			if session, err = c.openDatagramSession(address); err != nil {
+				t.config.Logger.Debug("could not open a datagram session", "peer", c.peer.index, "error", err)
+				return
+			}
+		}
+		if isConnected {
+			return
+		}
+		for isDue := false; !isDue; isDue = session == nil || session.GetState() == datagram.StateBlocked {
+			select {
+			case <-c.closed:
+				return
+			case <-time.After(t.timing.addressRetryInterval):
+			}
+		}
 	}
+}
+
+func (c *connection) openDatagramSession(address netip.AddrPort) (*datagram.Session, error) {
+	p, t := c.peer, c.peer.transport
+	state := c.session.ConnectionState()
+	session, err := t.endpoint.OpenSession(datagram.SessionConfig{
+		Export: state.ExportKeyingMaterial, IsTLSClient: c.isDialer, Peer: int(p.index), Address: address,
+		HasRole:       func() bool { return t.membership.Load().epoch.HasRole(p.index) },
+		HandleMessage: c.handleDatagramFrame,
+		HandleFallback: func(class datagram.Class, frame []byte) {
+			p.enqueueFrame(datagramLanes[class], queuedFrame{frame: frame, queuedAt: t.getUptime()})
+		},
+		HandleError: func(err error) { p.closeConnection(c, c.rejectMessage(datagramCapability, err)) },
+	})
 	if err != nil {
-		t.config.Logger.Debug("could not open a datagram session", "peer", p.index, "error", err)
-		return
+		return nil, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if c.isClosed {
 		session.Close()
-		return
+		return nil, net.ErrClosed
 	}
 	c.datagrams = session
 	p.publishSessionLocked()
 	if state, isKnown := p.readTCPState(c.socket.Conn); isKnown {
 		c.selectPathLocked(state)
 	}
+	return session, nil
 }
 
 // selectPathLocked uses the kernel's minimum round trip, which a queue does not raise. On a short path, TCP repairs
@@ -165,7 +208,11 @@ type outgoingFrame struct {
 func (p *peer) sendFrame(outgoing *outgoingFrame) {
 	t, session, messageType := p.transport, p.findActiveSession(), protocol.MessageType(outgoing.frame[0])
 	class, err := slices.Index(datagramLanes[:], outgoing.lane), datagram.ErrInactive
-	if session != nil && class >= 0 && t.config.AllowsDatagrams(messageType) && p.capabilities.Load().MessageTypes.Contains(messageType) {
+	isAllowed := t.endpoint != nil && t.config.AllowsDatagrams(messageType)
+	if isAllowed && outgoing.lane == LaneHistory {
+		p.requireBlockLane(outgoing.queuedAt)
+	}
+	if isAllowed && session != nil && p.capabilities.Load().MessageTypes.Contains(messageType) {
 		if outgoing.message == nil {
 			outgoing.message = datagram.NewMessage(datagram.Class(class), outgoing.frame)
 		}
@@ -174,10 +221,19 @@ func (p *peer) sendFrame(outgoing *outgoingFrame) {
 	switch {
 	case err == nil:
 		t.metrics.lanes[outgoing.lane].sentMessages.Inc()
-	case errors.Is(err, datagram.ErrQueueFull):
+	case errors.Is(err, datagram.ErrQueueFull) && outgoing.lane != LaneHistory:
 		t.metrics.countDrops(outgoing.lane, dropQueueFull, 1)
 	default:
 		p.enqueueFrame(outgoing.lane, outgoing.queuedFrame)
+	}
+}
+
+// requireBlockLane dials the lane that carries the datagram session. It is not warm between far members without a role.
+func (p *peer) requireBlockLane(now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.links[LaneBlock].isWarm && p.canDialLocked(LaneBlock, now) {
+		p.startDialLocked(LaneBlock, now)
 	}
 }
 
@@ -204,7 +260,7 @@ func (c *connection) handleDatagramFrame(class datagram.Class, frame []byte) {
 }
 
 // getLastDatagramAckAtLocked returns zero unless the session of c is active. While it is, a connection that
-// waits for a retransmission is neither a sign that the peer is down nor a reason to close the session.
+// waits for a retransmission is no sign that the peer is down.
 func (c *connection) getLastDatagramAckAtLocked(now time.Duration) time.Duration {
 	if c.datagrams == nil || c.datagrams.GetState() != datagram.StateActive {
 		return 0

@@ -17,6 +17,11 @@ import (
 
 // startDatagramPair starts members 0 and 1 at their registered addresses, which are host names. Only member 0 dials.
 func startDatagramPair(t *testing.T, adjustSender, adjustRecipient func(*Config)) (sender, recipient *testNode) {
+	return startResolvingPair(t, nil, adjustSender, adjustRecipient)
+}
+
+// startResolvingPair is startDatagramPair with a resolver for the recipient.
+func startResolvingPair(t *testing.T, resolver hostResolver, adjustSender, adjustRecipient func(*Config)) (sender, recipient *testNode) {
 	cluster, ports := newTestCluster(t, 4, 4, 4), loopback.NewPortReservations()
 	t.Cleanup(ports.ReleaseAll)
 	members := cluster.genesis.Configuration.Members
@@ -29,7 +34,9 @@ func startDatagramPair(t *testing.T, adjustSender, adjustRecipient func(*Config)
 		config.ListenAddress, config.Dial = members[config.Self].Address, nil
 		config.AllowsDatagrams = func(messageType protocol.MessageType) bool { return messageType == testMessageType }
 	}
+	cluster.resolver = resolver
 	recipient = cluster.startNode(1, enableOptionalType, enableDatagrams, disableDial, adjustRecipient)
+	cluster.resolver = nil
 	sender = cluster.startNode(0, enableOptionalType, enableDatagrams, adjustSender)
 	waitUntilConnected(t, sender, recipient, 2)
 	return sender, recipient
@@ -68,14 +75,14 @@ func TestFarPeerGetsAllowedTypesAsDatagrams(t *testing.T) {
 	sender.waitForPath(t, 1, PathDatagrams)
 	require.Positive(t, sender.GetSendWindow(1))
 	payload := strings.Repeat("payload", 1000)
-	for _, lane := range []Lane{LaneControl, LaneBlock} {
+	for _, lane := range []Lane{LaneControl, LaneBlock, LaneHistory} {
 		previousBytes := readCounter(t, recipient.metrics.receivedDatagramBytes)
 		sender.sendPayload(lane, 1, []byte(payload))
 		recipient.expectMessage(t, 0, payload)
 		require.Greater(t, readCounter(t, recipient.metrics.receivedDatagramBytes)-previousBytes, float64(len(payload)))
 	}
 	for lane, message := range map[Lane]protocol.Message{
-		LaneControl: optionalMessage{testMessage{payload: []byte(payload)}}, LaneHistory: testMessage{payload: []byte(payload)},
+		LaneControl: optionalMessage{testMessage{payload: []byte(payload)}}, LaneHistory: optionalMessage{testMessage{payload: []byte(payload)}},
 	} {
 		sender.Send(lane, protocol.NewEnvelope(1, message))
 		waitUntil(t, "the message has arrived over TCP", func() bool {

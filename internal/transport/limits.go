@@ -64,6 +64,11 @@ type timing struct {
 	// replyTimeout closes a connection with an unacknowledged write, because a new connection recovers
 	// from a partition sooner than TCP's exponential backoff does.
 	replyTimeout time.Duration
+	// datagramReplyTimeout replaces replyTimeout while the connection's datagrams are acknowledged. It lets TCP repair several
+	// losses in a row, and still ends a connection that a firewall has forgotten.
+	datagramReplyTimeout time.Duration
+	// addressRetryInterval is how long a blocked datagram session probes one address of its peer.
+	addressRetryInterval time.Duration
 	// connectTimeout ends a dial before the kernel's SYN retransmission backs off.
 	connectTimeout time.Duration
 	// resolveTimeout lets the resolver try every nameserver after silent ones.
@@ -84,6 +89,8 @@ var defaultTiming = timing{
 	heartbeatInterval:      1500 * time.Millisecond,
 	livenessTimeout:        3500 * time.Millisecond,
 	replyTimeout:           4500 * time.Millisecond,
+	datagramReplyTimeout:   9 * time.Second,
+	addressRetryInterval:   4 * time.Second,
 	connectTimeout:         2 * time.Second,
 	resolveTimeout:         30 * time.Second,
 	handshakeTimeout:       10 * time.Second,

@@ -157,7 +157,7 @@ func (p *peer) attachConnection(c *connection, incarnation uint64, roundTripBoun
 	t.metrics.lanes[c.lane].connections.Inc()
 	t.goroutines.Go(c.readFrames)
 	if c.offersDatagrams() && c.capabilities.MessageTypes.Contains(datagramCapability) {
-		t.goroutines.Go(c.openDatagramSession)
+		t.goroutines.Go(c.maintainDatagramSession)
 	}
 	loser := c
 	if l.active == nil || c.sequence > l.active.sequence {
@@ -287,14 +287,14 @@ var errReplyTimeout = errors.New("the peer did not respond within the reply time
 func (p *peer) maintainConnectionLocked(c *connection, now, resumedAt time.Duration) {
 	timing := &p.transport.timing
 	c.maintainCongestionControlLocked(now)
-	if c.getLastHeardAtLocked(now) >= c.awaitsReplySince {
+	if c.getLastReadAt(now) >= c.awaitsReplySince {
 		c.awaitsReplySince = 0
 	}
 	if c.awaitsReplySince == 0 && c.isWriting && now-c.lastWriteAt >= timing.heartbeatInterval {
 		c.awaitsReplySince = now // A blocked write sends no heartbeat, but awaits the peer all the same.
 	}
 	switch isReceiving := c.isReceiving.Load(); {
-	case c.awaitsReplySince != 0 && now-max(c.awaitsReplySince, resumedAt) > timing.replyTimeout:
+	case c.isReplyOverdueLocked(now, resumedAt):
 		p.closeConnectionLocked(c, errReplyTimeout)
 		p.hasReplyTimedOut = true
 	case !p.links[c.lane].isWarm && !c.isWriting && !isReceiving && now-time.Duration(c.lastMessageAtNs.Load()) > timing.idleTimeout:

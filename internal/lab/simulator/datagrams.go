@@ -19,7 +19,7 @@ const (
 // usesDatagrams reports whether message travels to recipient without an order, and with parity.
 func (p *process) usesDatagrams(recipient protocol.MemberIndex, message protocol.Message) bool {
 	return !p.IsTCPOnly && p.LossPercent <= maxParityLossPercent && p.getCurrentRoundTripTime(p.member, recipient) >= minDatagramRoundTrip &&
-		replica.AllowsDatagrams(message.GetType()) && !replica.IsBulk(message)
+		replica.AllowsDatagrams(message.GetType())
 }
 
 // drawDatagramRoundTripCount returns the round trips that Config.LossPercent adds to a message with parity.

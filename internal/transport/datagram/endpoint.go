@@ -13,6 +13,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,9 @@ type Config struct {
 	Address *net.UDPAddr
 	// Pacer limits what all sessions and the node's TCP connections send together. The sessions report their deliveries to it.
 	Pacer *uplink.Pacer
+	// GetMaxFaultyCount returns how many of the peers with SessionConfig.HasRole may lie. So few active sessions do not
+	// measure the link. It must not block.
+	GetMaxFaultyCount func() int
 	// SentBytes and ReceivedBytes count the UDP payloads of the sessions.
 	SentBytes, ReceivedBytes prometheus.Counter
 	// Registerer may be nil.
@@ -79,6 +83,9 @@ func (e *Endpoint) GetReceiveBufferBytes() int { return e.socket.receiveBufferBy
 // time by which that rate has made messages miss their dueAt.
 func (e *Endpoint) GetUplink() (bytesPerSecond float64, lateness time.Duration) {
 	e.updateEngine(func(now time.Duration) {
+		if !e.engine.hasEnoughWitnesses {
+			return
+		}
 		if lateness = max(0, e.engine.lateUntil-now); e.engine.aggregate.IsCongested(now) {
 			bytesPerSecond = e.engine.aggregate.GetRate()
 		}
@@ -172,6 +179,17 @@ func (s *Session) SetSending(isEnabled bool) {
 	if isEnabled == (s.GetState() == StatePassive) {
 		s.endpoint.updateEngine(func(now time.Duration) { s.setSending(isEnabled, now) })
 	}
+}
+
+// SetAddress replaces SessionConfig.Address. A path that is blocked is probed at once.
+func (s *Session) SetAddress(address netip.AddrPort) {
+	s.endpoint.updateEngine(func(now time.Duration) {
+		if address != s.config.Address && s.GetState() == StateBlocked {
+			s.probingStartsAt = now
+			s.scheduleControl(now)
+		}
+		s.config.Address = address
+	})
 }
 
 // SendMessage queues message without blocking, or returns ErrInactive or ErrQueueFull. Of the messages that

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 const waitTimeout = 20 * time.Second
@@ -34,6 +35,7 @@ func connectEndpoints(t testing.TB, listenIP net.IP, peerIP string, usesSegmenta
 			Export: newTestExporter("secret"), IsTLSClient: index == 0,
 			Address:        netip.AddrPortFrom(netip.MustParseAddr(peerIP), uint16(endpoints[1-index].socket.conn.LocalAddr().(*net.UDPAddr).Port)),
 			HandleMessage:  func(_ Class, payload []byte) { received <- payload },
+			HasRole:        func() bool { return true },
 			HandleFallback: func(Class, []byte) {},
 			HandleError:    func(err error) { t.Error(err) },
 		})
@@ -72,4 +74,17 @@ func TestMessagesCrossRealSockets(t *testing.T) {
 			require.Zero(t, readCounter(t, session.engine.metrics.sendErrors))
 		})
 	}
+}
+
+// Without checksums, the kernel refuses a segmented write and accepts single packets, as it does below their MTU.
+func TestRefusedSegmentedWriteIsRepeatedAsSinglePackets(t *testing.T) {
+	session, received := connectEndpoints(t, net.IPv4(127, 0, 0, 1), "127.0.0.1", true)
+	rawConn, err := session.endpoint.socket.conn.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, rawConn.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
+	}))
+	require.NoError(t, session.SendMessage(NewMessage(ClassBulk, payloadPattern[:100_000]), time.Now()))
+	require.Eventually(t, func() bool { return len(received) == 1 }, waitTimeout, time.Millisecond)
+	require.Zero(t, readCounter(t, session.engine.metrics.sendErrors))
 }

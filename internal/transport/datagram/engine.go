@@ -34,6 +34,9 @@ type engine struct {
 	random    *rand.Rand // Peers must not be able to predict it.
 	// aggregate yields to other traffic on the link. pacer only keeps the node within the link's whole capacity.
 	aggregate *ratecontrol.Controller
+	// getMaxFaultyCount is Config.GetMaxFaultyCount. hasEnoughWitnesses is set if more witnesses were active at the latest comparison.
+	getMaxFaultyCount  func() int
+	hasEnoughWitnesses bool
 
 	sessions        []*Session
 	sessionsByID    map[uint64]*Session // By the ID in received packets.
@@ -65,7 +68,7 @@ type engine struct {
 
 func newEngine(config Config, startTime time.Time, random *rand.Rand) *engine {
 	e := &engine{
-		startTime: startTime, pacer: config.Pacer, metrics: newMetrics(config), random: random,
+		startTime: startTime, pacer: config.Pacer, metrics: newMetrics(config), random: random, getMaxFaultyCount: config.GetMaxFaultyCount,
 		sessionsByID: map[uint64]*Session{}, maxReassemblyBytes: maxTotalReassemblyBytes, train: trainState{sizeBytes: initialTrainBytes},
 	}
 	e.aggregate = ratecontrol.NewAggregateController(e.isLossShared)
@@ -76,7 +79,7 @@ func newEngine(config Config, startTime time.Time, random *rand.Rand) *engine {
 func (e *engine) isLossShared(now time.Duration) bool {
 	pathCount, lossyCount := 0, 0
 	for _, s := range e.sessions {
-		if now < s.carriesBulkUntil {
+		if now < s.carriesBulkUntil && s.config.HasRole() {
 			if pathCount++; s.controller.HasOverflowLoss(now) {
 				lossyCount++
 			}
@@ -90,7 +93,7 @@ func (e *engine) recordBurstLoss(s *Session, now time.Duration) {
 	s.burstLossUntil = now + burstLossMemory
 	pathCount, lossyCount := 0, 0
 	for _, other := range e.sessions {
-		if other.GetState() == StateActive {
+		if other.isWitness() {
 			if pathCount++; now < other.burstLossUntil {
 				lossyCount++
 			}
@@ -168,16 +171,19 @@ func (e *engine) writeReferencePings(batch *sendBatch, now time.Duration) {
 		return
 	}
 	e.unreferencedSample = nil
-	for _, s := range e.drawActiveSessions(referencePingCount) {
+	for _, s := range e.drawWitnesses(referencePingCount) {
 		sample.AddPacket()
 		s.writePing(batch, now, 0, sample)
 	}
 }
 
-// drawActiveSessions returns up to maxCount of them, in a random order.
-func (e *engine) drawActiveSessions(maxCount int) (drawn []*Session) {
+// isWitness reports whether the session counts in the measurements of the shared link. Any number of members without a role may lie.
+func (s *Session) isWitness() bool { return s.GetState() == StateActive && s.config.HasRole() }
+
+// drawWitnesses returns up to maxCount of them, in a random order.
+func (e *engine) drawWitnesses(maxCount int) (drawn []*Session) {
 	for _, index := range e.random.Perm(len(e.sessions)) {
-		if s := e.sessions[index]; len(drawn) < maxCount && s.GetState() == StateActive {
+		if s := e.sessions[index]; len(drawn) < maxCount && s.isWitness() {
 			drawn = append(drawn, s)
 		}
 	}

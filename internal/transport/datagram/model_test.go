@@ -99,6 +99,7 @@ type modelPath struct {
 	latencies     []time.Duration
 	receivedBytes int
 	fallbackCount int
+	lacksRole     bool
 	err           error
 }
 
@@ -136,7 +137,7 @@ func (h *modelHost) getTime() time.Time { return modelStartTime.Add(h.getUptime(
 
 func newTestConfig(startTime time.Time) Config {
 	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "bytes_total"})
-	return Config{Pacer: uplink.NewPacer(startTime), SentBytes: counter, ReceivedBytes: counter}
+	return Config{Pacer: uplink.NewPacer(startTime), SentBytes: counter, ReceivedBytes: counter, GetMaxFaultyCount: func() int { return 0 }}
 }
 
 func newTestExporter(secret string) Exporter {
@@ -159,6 +160,7 @@ func (n *modelNetwork) connectHosts(left, right int, delay time.Duration) {
 				path.latencies = append(path.latencies, n.now-time.Duration(binary.BigEndian.Uint64(payload)))
 				path.receivedBytes += len(payload)
 			},
+			HasRole:        func() bool { return !path.lacksRole },
 			HandleFallback: func(Class, []byte) { path.fallbackCount++ },
 			HandleError:    func(err error) { path.err = err },
 		})

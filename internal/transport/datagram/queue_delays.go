@@ -40,12 +40,13 @@ func (e *engine) compareQueueDelays(now time.Duration) {
 	var delays []time.Duration
 	activeCount, sharedDelay := 0, time.Duration(0)
 	for _, s := range e.sessions {
-		if s.GetState() == StateActive {
+		if s.isWitness() {
 			if activeCount++; s.minQueueDelay != unknownDelay {
 				delays = append(delays, s.minQueueDelay)
 			}
 		}
 	}
+	e.hasEnoughWitnesses = activeCount > e.getMaxFaultyCount()
 	slices.Sort(delays)
 	if index := len(delays) - 1 - max(len(delays)/2, activeCount/3); index >= 0 {
 		sharedDelay = delays[index]

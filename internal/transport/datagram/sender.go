@@ -94,7 +94,11 @@ func (s *Session) hasQueueCapacity(message *Message) bool {
 	if message.isUrgent() {
 		return len(s.messages) < maxOpenMessageCount
 	}
-	return len(s.messages) < maxOpenMessageCount-urgentReserveCount && s.queuedBytes+len(message.payload) <= maxSessionQueuedBytes &&
+	maxQueuedBytes := maxSessionQueuedBytes
+	if message.class == ClassHistory {
+		maxQueuedBytes /= 2
+	}
+	return len(s.messages) < maxOpenMessageCount-urgentReserveCount && s.queuedBytes+len(message.payload) <= maxQueuedBytes &&
 		(s.queuedBytes < reservedQueuedBytes || s.engine.queuedBytes+len(message.payload) <= maxTotalQueuedBytes)
 }
 
@@ -223,7 +227,7 @@ func (s *Session) writeSymbol(batch *sendBatch, now time.Duration, message *outg
 	if kind == dataPacket && symbolIndex >= message.dataCount {
 		kind = parityPacket
 	}
-	header := symbolHeader{message.id, uint32(len(message.payload)), uint16(groupIndex), uint8(symbolIndex), message.class}
+	header := symbolHeader{message.id, uint32(len(message.payload)), uint16(groupIndex), uint8(symbolIndex), min(message.class, ClassBulk)}
 	s.writePacket(batch, now, append(header.appendTo(s.startFrame(symbolFrame)), symbol...),
 		&sentPacket{message: message, groupIndex: header.groupIndex, symbolIndex: header.symbolIndex, kind: kind})
 }

@@ -17,7 +17,9 @@ type Class uint8
 const (
 	ClassControl Class = iota // If it is small, it precedes all other messages.
 	ClassBulk
-	classCount
+	// ClassHistory takes at most half of a session's queue. The recipient gets it as ClassBulk.
+	ClassHistory
+	classCount = ClassHistory // The number of classes in packets.
 )
 
 // State tells whether a session sends messages. It receives them in every state but StateClosed.
@@ -32,15 +34,17 @@ const (
 	StateClosed
 )
 
-// SessionConfig holds a session's peer and callbacks. Each callback runs on its own goroutine, and may block.
+// SessionConfig holds a session's peer and callbacks. Each handler runs on its own goroutine, and may block.
 type SessionConfig struct {
 	// Export must belong to a connection for which no session has been opened before: a second one would repeat nonces.
 	Export      Exporter
 	IsTLSClient bool
 	// Peer is that of uplink.Delivery.
 	Peer int
-	// Address is the only destination of the session's packets. The source address of a received packet is ignored.
+	// Address is the only destination of the session's packets, until Session.SetAddress. The source address of a received packet is ignored.
 	Address netip.AddrPort
+	// HasRole reports whether the peer signs or produces. Only then do its reports measure the link that all sessions share. It must not block.
+	HasRole func() bool
 	// HandleMessage owns payload. It gets the messages of one class one at a time, each at most once, in any order.
 	HandleMessage func(class Class, payload []byte)
 	// HandleFallback gets each unacknowledged message when the session leaves StateActive. The peer may have received it.

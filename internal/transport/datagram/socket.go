@@ -52,17 +52,32 @@ func (s *socket) writeBatch(batch *sendBatch) (errorCount int) {
 		address := net.UDPAddrFromAddrPort(run.address)
 		if s.usesSegmentation && run.packetCount > 1 {
 			s.outgoing = append(s.outgoing, ipv4.Message{Buffers: [][]byte{data}, Addr: address, OOB: encodeSegmentSize(run.packetSizeBytes)})
-			continue
-		}
-		for packet := range slices.Chunk(data, run.packetSizeBytes) {
-			s.outgoing = append(s.outgoing, ipv4.Message{Buffers: [][]byte{packet}, Addr: address})
+		} else {
+			s.outgoing = appendPackets(s.outgoing, data, run.packetSizeBytes, address)
 		}
 	}
-	for unsent := s.outgoing; len(unsent) > 0; {
+	return s.writeMessages(s.outgoing)
+}
+
+func appendPackets(messages []ipv4.Message, data []byte, packetSizeBytes int, address net.Addr) []ipv4.Message {
+	for packet := range slices.Chunk(data, packetSizeBytes) {
+		messages = append(messages, ipv4.Message{Buffers: [][]byte{packet}, Addr: address})
+	}
+	return messages
+}
+
+// writeMessages repeats a refused segmented write as single packets, which the kernel fragments if they exceed the path's MTU.
+func (s *socket) writeMessages(unsent []ipv4.Message) (errorCount int) {
+	for len(unsent) > 0 {
 		sentCount, err := s.batchConn.WriteBatch(unsent, 0)
-		if err != nil {
-			s.usesSegmentation = s.usesSegmentation && (unsent[0].OOB == nil || !isSegmentationError(err))
+		switch first := unsent[0]; {
+		case err == nil:
+		case first.OOB == nil:
 			sentCount, errorCount = 1, errorCount+1
+		default:
+			s.usesSegmentation = s.usesSegmentation && !isSegmentationError(err)
+			sentCount = 1
+			errorCount += s.writeMessages(appendPackets(nil, first.Buffers[0], decodeSegmentSize(first.OOB), first.Addr))
 		}
 		unsent = unsent[sentCount:]
 	}

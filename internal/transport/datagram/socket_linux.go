@@ -36,6 +36,10 @@ func encodeSegmentSize(sizeBytes int) []byte {
 	return control
 }
 
+func decodeSegmentSize(control []byte) int {
+	return int(binary.NativeEndian.Uint16(control[unix.CmsgLen(0):]))
+}
+
 // isSegmentationError recognizes a device or an IPsec route that cannot offload checksums.
 func isSegmentationError(err error) bool { return errors.Is(err, unix.EIO) }
 

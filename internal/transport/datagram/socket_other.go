@@ -16,3 +16,5 @@ func encodeSegmentSize(int) []byte { return nil }
 func isSegmentationError(error) bool { return false }
 
 func parseControlMessages([]byte, *receivedRun) {}
+
+func decodeSegmentSize([]byte) int { return 0 }

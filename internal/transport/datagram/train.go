@@ -68,11 +68,12 @@ func (e *engine) advanceTrain(batch *sendBatch, now time.Duration) time.Duration
 }
 
 func (e *engine) writeTrain(batch *sendBatch, now time.Duration) (isStarted bool) {
-	sessions := e.drawActiveSessions(maxTrainPeerCount)
-	if len(sessions) < minTrainPeerCount {
+	sessions := e.drawWitnesses(len(e.sessions))
+	if len(sessions) < minTrainPeerCount || len(sessions) <= e.getMaxFaultyCount() {
 		e.train.startedAt, e.train.dueAt = now, now+probeInterval
 		return false
 	}
+	sessions = sessions[:min(len(sessions), maxTrainPeerCount)]
 	t, recipients, witnesses := &e.train, sessions[:len(sessions)/3], sessions[len(sessions)/3:]
 	t.witnesses, t.startedAt, t.sentAt, t.dueAt = make([]trainWitness, len(witnesses)), now, 0, now
 	if e.aggregate.IsCongested(now) { // The link may have become slower.

@@ -70,3 +70,42 @@ func TestMinorityOfTheWitnessesCannotSetTheDuration(t *testing.T) {
 		require.Equal(t, trainDuration, duration)
 	}
 }
+
+func TestPeersThatCouldAllBeFaultyDoNotMeasureTheUplink(t *testing.T) {
+	for name, adjustHost := range map[string]func(*modelHost){
+		"members without a role": func(h *modelHost) {
+			for _, path := range h.paths {
+				path.lacksRole = true
+			}
+		},
+		"a third of the signers": func(h *modelHost) { h.engine.getMaxFaultyCount = func() int { return len(h.paths) } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The reports of a slow link are those that faulty peers would invent.
+			n := newTrainNetwork(t, modelLink{rateMbit: 10, bufferDelay: deepBuffer})
+			adjustHost(n.hosts[0])
+			n.runFor(4 * time.Second)
+			require.Zero(t, n.hosts[0].getUplinkMbit())
+			n.saturateUplink()
+			n.runFor(4 * time.Second)
+			bytesPerSecond, lateness := n.hosts[0].GetUplink()
+			require.Zero(t, bytesPerSecond)
+			require.Zero(t, lateness)
+		})
+	}
+}
+
+func TestBusyNodeFindsTheRateOfARecoveredLink(t *testing.T) {
+	for _, overloadDuration := range []time.Duration{0, 8 * time.Second} {
+		t.Run(fmt.Sprint("after an overload of ", overloadDuration), func(t *testing.T) {
+			n := newTrainNetwork(t, modelLink{rateMbit: 10, bufferDelay: deepBuffer})
+			n.runFor(10 * time.Second)
+			n.saturateUplink()
+			n.runFor(overloadDuration)
+			require.InEpsilon(t, 10, n.hosts[0].getUplinkMbit(), 0.2)
+			n.hosts[0].uplink.rateMbit = 100
+			n.runFor(10 * time.Second)
+			require.Greater(t, n.measureGoodputMbit(), 70.0)
+		})
+	}
+}

@@ -38,6 +38,10 @@ const (
 	burstRateLifetime = 3 * time.Minute
 	burstRateShare    = 0.97
 	maxReplacingShare = 0.4
+	// After minBusyDuration at that limit without a queue, the link may have become faster, so busy windows raise the limit
+	// again. That ends with a queue below maxConfirmingShare of the rate.
+	minBusyDuration    = time.Second
+	maxConfirmingShare = 1.25
 )
 
 // Delivery describes the bytes that a peer has newly acknowledged.
@@ -99,11 +103,15 @@ type estimator struct {
 	saturatedAt, busyAt, nextRaiseAt time.Duration
 	burstRate                        float64
 	burstRateUntil                   time.Duration
+	// busyBinCount counts the latest windows without a queue that reached busyShare of the limit from burstRate.
+	busyBinCount int64
+	// exceedsBurstRate is set while limit applies above burstRate too.
+	exceedsBurstRate bool
 }
 
 func (e *estimator) recordBurstRate(now time.Duration, rate float64) {
 	e.burstRate, e.burstRateUntil, e.limit, e.sampleWeight = max(rate, minBytesPerSecond), now+burstRateLifetime, 0, 0
-	if math.IsInf(rate, 1) {
+	if e.busyBinCount, e.exceedsBurstRate = 0, false; math.IsInf(rate, 1) {
 		e.burstRateUntil = 0
 	}
 }
@@ -112,7 +120,22 @@ func (e *estimator) getLimit(now time.Duration) float64 {
 	if e.evaluateBins(now); now >= e.burstRateUntil || (e.limit > 0 && e.limit < maxReplacingShare*e.burstRate) {
 		return e.limit
 	}
+	if e.exceedsBurstRate {
+		return max(e.limit, burstRateShare*e.burstRate)
+	}
 	return burstRateShare * e.burstRate
+}
+
+// reviseBurstRate takes the rate of a window without a queue. A train needs an idle link, so none can correct a limit that is too low.
+func (e *estimator) reviseBurstRate(endTime time.Duration, rate float64) {
+	if endTime >= e.burstRateUntil || e.exceedsBurstRate || rate < busyShare*burstRateShare*e.burstRate {
+		e.busyBinCount = max(0, e.busyBinCount-1) // Acknowledgments come in bursts, so one window may fall short.
+		return
+	}
+	if e.busyBinCount++; e.busyBinCount >= int64(minBusyDuration/binDuration) {
+		e.limit, e.capacity, e.sampleWeight = burstRateShare*e.burstRate, e.burstRate, 0
+		e.busyAt, e.busyBinCount, e.exceedsBurstRate = endTime, 0, true
+	}
 }
 
 func (e *estimator) recordDelivery(now time.Duration, delivery Delivery) {
@@ -160,7 +183,7 @@ func (e *estimator) evaluateBins(now time.Duration) {
 		e.bins[(e.nextIndex+binCount-windowBinCount+1)%binCount] = bin{}
 	}
 	if e.nextIndex = max(e.nextIndex, endIndex); now-max(e.saturatedAt, e.busyAt) > limitLifetime {
-		e.limit, e.sampleWeight = 0, 0
+		e.limit, e.sampleWeight, e.exceedsBurstRate = 0, 0, false
 	}
 }
 
@@ -168,6 +191,12 @@ func (e *estimator) evaluateWindow(endTime time.Duration, window bin, feedbackDe
 	rate := float64(window.sizeBytes) / (windowBinCount * binDuration).Seconds()
 	peakRate := e.peakRate.addValue(endTime, rate)
 	isSaturated := 100*window.queuedBytes >= saturatedPercent*window.measuredBytes && 3*window.measuredBytes >= window.sizeBytes
+	isDelayed := 100*window.delayedBytes > saturatedPercent*window.measuredBytes
+	if isDelayed {
+		e.busyBinCount = 0
+	} else {
+		e.reviseBurstRate(endTime, rate)
+	}
 	switch {
 	case isSaturated && rate >= max(minBytesPerSecond, peakRate/2) && e.paths.sharesQueue(endTime):
 		if endTime-e.saturatedAt > episodeGap {
@@ -176,7 +205,8 @@ func (e *estimator) evaluateWindow(endTime time.Duration, window bin, feedbackDe
 		e.sampleWeight = min(e.sampleWeight+1, maxSampleWeight)
 		e.capacity += (rate - e.capacity) / e.sampleWeight
 		e.limit, e.saturatedAt, e.nextRaiseAt = e.capacity, endTime, endTime+episodeGap
-	case 100*window.delayedBytes > saturatedPercent*window.measuredBytes: // The windows in which this queue drains must not raise the limit.
+		e.exceedsBurstRate = e.exceedsBurstRate && e.capacity > maxConfirmingShare*e.burstRate
+	case isDelayed: // The windows in which this queue drains must not raise the limit.
 		e.nextRaiseAt = max(e.nextRaiseAt, endTime+episodeGap)
 	case e.limit > 0 && rate >= busyShare*e.limit && endTime >= e.nextRaiseAt:
 		gain := min(max(rate/e.capacity-1, minGain), 1)
