@@ -57,6 +57,8 @@ type Allowance struct {
 	AdmittedPerSecond float64
 	// Until OverQuotaUntil, the member has used up its byte quota.
 	OverQuotaUntil time.Time
+	// DrainTime is how long the node's own operations still wait for blocks, or zero unless that is a reason to refuse more.
+	DrainTime time.Duration
 	// WindowUsage is the part of the window that the backlog and the current load take. An overload begins above 1.
 	WindowUsage float64
 	// QueueDelay is the node's own, or that of more than a third of the producers if it is higher.
@@ -100,6 +102,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	}
 	wasOverloaded := now.Before(allowance.LimitedUntil)
 	finalizedCost, visibleBacklog := r.load.advanceFinality(r.final.Slot, r.config.Network.GetSlotAt(now.Add(-protocol.MaxFinalityLag)))
+	r.updateOwnBacklog(now, window.addedCost, elapsed)
 	window.updateAverages(now, finalizedCost, !wasOverloaded && allowance.WindowUsage < maxBaselineUsage)
 	reportedDelay := r.getCredibleDelay()
 	allowance.QueueDelay, allowance.AdmittedPerSecond = max(r.queueDelay, r.getReportedDelay()), window.admissionRate

@@ -75,6 +75,7 @@ type Router struct {
 	queueDelay   time.Duration
 	links        linkState
 	uploadMargin uploadMargin
+	backlog      ownBacklog
 	allowance    Allowance
 	// roomShare is the share of a block that the router expects a producer to have room for.
 	roomShare int
@@ -246,6 +247,7 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	r.resends = r.sendResends(now, r.resends)
 	r.sendNewBatches(now)
 	r.sendDeferred(now)
+	r.finishAdvance(now)
 	for _, awaited := range r.dispatches {
 		for _, pending := range awaited.attempts {
 			r.lowerDeadline(r.getOverdueTime(pending))

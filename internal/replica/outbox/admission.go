@@ -95,7 +95,7 @@ func (l *loadLimiter) checkFairShare() error {
 }
 
 // checkLoad returns the reason, if any, to refuse the new attempts of a request. The latency of earlier
-// operations is none, because a refusal would not shorten it.
+// operations is none unless they wait for capacity, because a refusal would not shorten it.
 func (l *loadLimiter) checkLoad() error {
 	now, allowance := l.config.GetTime(), l.router.getStatus().allowance
 	shareErr := l.checkFairShare()
@@ -104,6 +104,8 @@ func (l *loadLimiter) checkLoad() error {
 		return fmt.Errorf("%w: its member has used up its byte quota for the next %s; see the member's quota_weight", ErrOverloaded, allowance.OverQuotaUntil.Sub(now).Round(time.Second))
 	case shareErr != nil:
 		return shareErr
+	case allowance.DrainTime > 0:
+		return fmt.Errorf("%w: its uplink or the blocks need about %s more for its earlier operations", ErrOverloaded, allowance.DrainTime.Round(time.Second))
 	case !l.config.IgnoresStalls && l.table.backlog.count >= maxLaggingCount && l.config.Network.IsFinalityBehind(now, l.final.Checkpoint.Slot):
 		return fmt.Errorf("%w: %d operations are waiting, and its last checkpoint is older than %s", ErrOverloaded, l.table.backlog.count, protocol.MaxFinalityLag)
 	}

@@ -1,0 +1,58 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+)
+
+// requireRefusalsWithoutCollapse runs an overload of transfers with large memos, of which capacityPerSecond can become final.
+func requireRefusalsWithoutCollapse(t *testing.T, config Config, capacityPerSecond int) {
+	start, end := config.Overload.At, config.Overload.At+config.Overload.Duration
+	config.MemoSizeBytes = overloadMemoSizeBytes
+	result := runOrFail(t, config)
+	acceptedCount := 0
+	for _, sample := range result.Samples {
+		if sample.SubmittedAt >= start && sample.SubmittedAt < end {
+			acceptedCount++
+		}
+	}
+	t.Logf("%d accepted with a p99 of %s, and %d refused", acceptedCount, result.GetLatency(990, start, end), len(result.RefusalTimes))
+	require.Less(t, result.GetLatency(990, start, end), 12*time.Second)
+	require.Positive(t, countBetween(result.RefusalTimes, start, end), "refusals during the overload")
+	require.Zero(t, countBetween(result.RefusalTimes, end+5*time.Second, forever), "refusals afterwards")
+	require.Greater(t, float64(acceptedCount), 0.8*float64(capacityPerSecond)*config.Overload.Duration.Seconds())
+}
+
+func TestMemberThatFillsItsUplinkGetsRefusals(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	config := newWANConfig(6, 5, 5, 45*time.Second)
+	config.PlainLinkMbit = 10
+	config.Overload = Overload{At: 5 * time.Second, Duration: 30 * time.Second, Members: []protocol.MemberIndex{5}, TransfersPerSecond: 1200}
+	requireRefusalsWithoutCollapse(t, config, 550)
+}
+
+func TestProducerThatFillsItsUplinkGetsRefusals(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	members := []protocol.MemberIndex{4}
+	slowLink := Fault{Kind: FaultDegradation, Duration: forever, Members: members}
+	slowLink.Degradation.MbitPerSecond = 10
+	config := newWANConfig(5, 5, 5, 45*time.Second, slowLink)
+	config.Overload = Overload{At: 5 * time.Second, Duration: 30 * time.Second, Members: members, TransfersPerSecond: 900}
+	requireRefusalsWithoutCollapse(t, config, 200)
+}
+
+func TestBlocksOfHalfOfTheProducersCauseRefusals(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	config := newWANConfig(7, 4, 7, 35*time.Second, Fault{Kind: FaultPowerLoss, At: time.Second, Duration: forever, Members: []protocol.MemberIndex{0, 1}})
+	config.ProtocolVersion = 4
+	config.Overload = Overload{At: 5 * time.Second, Duration: 20 * time.Second, Members: listMemberRange(2, 5), TransfersPerSecond: 8000}
+	requireRefusalsWithoutCollapse(t, config, 3000)
+}
