@@ -236,6 +236,10 @@ func (c *Core) pollHistory(now time.Time) {
 	if c.isIdle(now) {
 		progress.nextPollAt = progress.nextPollAt.Add(protocol.IdleInterval)
 	}
+	// History stops at the end of an epoch, and a node that lacks later epochs sees no lag, since it can verify no live certificate.
+	if checkpoint := progress.committed.Checkpoint; checkpoint.EndsEpoch() && c.network.GetSlotTime(checkpoint.Slot).Add(historyPollDelay).Before(progress.finalizedAt) {
+		progress.nextPollAt = now
+	}
 	if last != nil || !progress.laggingSince.IsZero() || progress.committed.Checkpoint.Slot < progress.startSlot || !now.Before(progress.nextPollAt) {
 		progress.nextPollAt = c.fetcher.PollHistory(now)
 	}
