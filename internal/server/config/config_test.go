@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/consensus"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
@@ -112,4 +113,11 @@ func TestWriteKeysChangesNothingIfOneExists(t *testing.T) {
 	if key, err := ReadMemoKey(GetKeyPath(directory, PurposeMemo)); err != nil || key != [32]byte{1} || len(entries) != 1 {
 		t.Errorf("key %x, error %v, %d files; expected only the original key", key, err, len(entries))
 	}
+}
+
+func TestShortestStallTimeoutOutlastsAnIdleInterval(t *testing.T) {
+	directory, _ := createMemberDirectory(t)
+	actual, err := Load(writeConfig(t, directory, minimalText+"[consensus]\nstall_timeout = '1s'"), io.Discard)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, actual.StallTimeout, 2*protocol.IdleInterval)
 }

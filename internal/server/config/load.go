@@ -18,8 +18,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/node"
 )
 
-// Below minStallTimeout, a healthy node would refuse transfers.
-const minStallTimeout = time.Second
+const (
+	minStallTimeout = time.Second
+	// minEffectiveStallTimeout exceeds the time between the checkpoints of a healthy, idle network.
+	minEffectiveStallTimeout = 2 * protocol.IdleInterval
+)
 
 // Load reads the configuration at path and the files that it names. The node logs to logOutput.
 func Load(path string, logOutput io.Writer) (node.Config, error) {
@@ -171,7 +174,7 @@ func (r *resolver) resolveConsensus(f *File, config *node.Config) {
 		r.recordError("consensus.stall_timeout", fmt.Errorf("%q is not a duration of at least %s, such as \"30s\"", f.Consensus.StallTimeout, minStallTimeout))
 	}
 	config.MaxIDFilterSizeBytes = r.resolveIDFilterLimit(f)
-	config.StallTimeout = stallTimeout
+	config.StallTimeout = max(stallTimeout, minEffectiveStallTimeout)
 	config.VoteDissemination, err = voterelay.ParseMode(f.Consensus.VoteDissemination)
 	r.recordError("consensus.vote_dissemination", err)
 }
