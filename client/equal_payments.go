@@ -25,7 +25,7 @@ type DuplicateCheck = operationbuilder.DuplicateCheck
 type EqualPayment struct {
 	Index         int       `json:"index" doc:"The index of the transfer in the request."`
 	ID            string    `json:"id" format:"uuid" doc:"The earlier payment, or the retry that paid it."`
-	Status        Status    `json:"status" enum:"reserved,final"`
+	Status        Status    `json:"status" enum:"reserved,final,rejected" doc:"Only the file command gets rejected, for an unpaid attempt that does not refuse the transfer."`
 	Position      uint64    `json:"position"`
 	Time          time.Time `json:"time" doc:"The ledger time at which it was paid or reserved."`
 	HasOrigin     bool      `json:"has_origin" doc:"False if it was sent without a duplicate_check, as all payments were before protocol version 4."`

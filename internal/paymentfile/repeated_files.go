@@ -40,7 +40,7 @@ func (f *File) computeStatedOrigin() string {
 
 // findRepeatedPayments returns the payments that the rows at indexes would repeat, in the order of the rows.
 func (p *Plan) findRepeatedPayments(ctx context.Context, indexes []int) ([]client.EqualPayment, error) {
-	var repeated, separable []client.EqualPayment
+	var repeated, separable, unpaid []client.EqualPayment
 	var indexesByID map[string]int
 	unsentCount := len(indexes)
 	for searchCount := 1; len(indexes) > 0; searchCount++ {
@@ -52,7 +52,10 @@ func (p *Plan) findRepeatedPayments(ctx context.Context, indexes []int) ([]clien
 		}
 		indexes = nil
 		for _, payment := range payments {
-			switch {
+			switch _, isOwn := indexesByID[payment.ID]; {
+			case isUnpaidStatus(payment.Status) && isOwn:
+			case isUnpaidStatus(payment.Status):
+				unpaid = append(unpaid, payment)
 			case searchCount < maxSearchCount && p.exemptOwnRow(&payment, indexesByID):
 				indexes = append(indexes, payment.Index)
 			case payment.MayBeSeparate:
@@ -63,7 +66,7 @@ func (p *Plan) findRepeatedPayments(ctx context.Context, indexes []int) ([]clien
 			}
 		}
 	}
-	if repeatsFile(separable, unsentCount) {
+	if repeatsFile(slices.Concat(separable, unpaid), unsentCount) { // The earlier file can have been paid in part.
 		repeated = append(repeated, separable...)
 	}
 	slices.SortFunc(repeated, func(left, right client.EqualPayment) int { return cmp.Compare(left.Index, right.Index) })
@@ -98,7 +101,7 @@ func (p *Plan) exemptOwnRow(payment *client.EqualPayment, indexesByID map[string
 	check, earlier := p.requests[payment.Index].DuplicateCheck, p.history.payments[payment.Index].all
 	ownIndex, isOwn := indexesByID[payment.ID]
 	// The file can have lost the row of a payment that was no obstacle to the first attempt.
-	precedesAttempt := len(earlier) > 0 && !payment.Time.After(earlier[0].Time)
+	precedesAttempt := len(earlier) > 0 && hasPassedLedgerCheck(earlier[0]) && !payment.Time.After(earlier[0].Time)
 	switch {
 	case payment.HasStatedID && (isOwn || precedesAttempt), isOwn && check.AllowsEqualPayments:
 		p.exemptPayment(payment)
@@ -108,6 +111,11 @@ func (p *Plan) exemptOwnRow(payment *client.EqualPayment, indexesByID map[string
 		return false
 	}
 	return true
+}
+
+// hasPassedLedgerCheck reports whether the outcome of the unpaid attempt follows execution's check for equal payments.
+func hasPassedLedgerCheck(attempt *client.Operation) bool {
+	return attempt.DecisionPosition != nil || attempt.Reason == "AM04" || attempt.Reason == "AC04"
 }
 
 // exemptPayment lets the row pass payment and the older ones. The node still refuses it after a later one.

@@ -50,7 +50,7 @@ func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (proto
 
 func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, options client.DuplicateCheck) (protocol.Operation, error) {
 	payment, err := b.checkTransfer(&operation, options)
-	if payment != nil {
+	if payment != nil && !payment.IsUnpaid {
 		err = newEqualPaymentProblem("the transfer %s; if it is a new payment, allow equal payments", b.service.describeEqualPayment(payment))
 	}
 	return b.service.sealMemo(operation, b.service.refuseUnlessRepeat(&operation, err))
@@ -126,6 +126,8 @@ func (s *submissionService) describeEqualPayment(payment *duplicatecheck.Payment
 	}
 	if payment.IsReserved {
 		description.Status = client.StatusReserved
+	} else if payment.IsUnpaid {
+		description.Status = client.StatusRejected
 	}
 	return description
 }

@@ -33,6 +33,8 @@ type Payment struct {
 	HasStatedID bool
 	// MayBeSeparate is set if they also share neither a reference nor a MsgId.
 	MayBeSeparate bool
+	// IsUnpaid marks an attempt under another stated ID that refuses nothing, but can show that a file is repeated.
+	IsUnpaid bool
 }
 
 // Check checks the operations of one request against one checkpoint. It is not safe for concurrent use.

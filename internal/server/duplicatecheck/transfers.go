@@ -1,6 +1,7 @@
 package duplicatecheck
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -51,6 +52,7 @@ func (q *query) getWindow() time.Duration {
 }
 
 // CheckTransfer returns the latest payment because of which transfer, whose memo is plaintext, must be refused, or nil.
+// For a file with stated IDs, it can instead return an unpaid attempt.
 // It sets the fingerprint of transfer. That has a CheckedSlot of 0 unless the transfer passes.
 func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbuilder.DuplicateCheck) (*Payment, error) {
 	isReleasedCommand := options.Origin == ReleasedCommandOrigin
@@ -79,7 +81,7 @@ func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbui
 	if q.allowsEqual {
 		err = nil // The statement covers the payments that the node cannot compare.
 	}
-	if payment == nil && err == nil {
+	if (payment == nil || payment.IsUnpaid) && err == nil {
 		fingerprint.CheckedSlot = c.head.Checkpoint.Slot
 	}
 	transfer.SetFingerprint(fingerprint)
@@ -139,6 +141,8 @@ type transferSearch struct {
 	hasOlderPayment bool
 	// searchesStatedIDs selects the other stated IDs for a transfer with a stated ID, instead of the derived ones.
 	searchesStatedIDs bool
+	// unpaidAttempt is the latest recent one of those that no retry has paid.
+	unpaidAttempt *Payment
 }
 
 // listKeys returns the keys of the transfers that can have another origin.
@@ -162,9 +166,12 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 		payment, err = s.findPayment(s.content.MessageID)
 	}
 	if payment == nil && err == nil && s.origin != (protocol.Origin{}) {
-		return s.findPayment("")
+		payment, err = s.findPayment("")
 	}
-	return payment, err
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(payment, s.unpaidAttempt), nil
 }
 
 // findPayment returns the latest equal payment of another origin, if it counts. With a messageID it examines only
@@ -202,6 +209,9 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		if err != nil {
 			return nil, err
 		} else if payment == nil {
+			if s.searchesStatedIDs && s.unpaidAttempt == nil && !s.isExempt(entry.Slot) && s.isWithin(s.getWindow(), entry.Slot) {
+				s.unpaidAttempt = &Payment{Entry: entry, HasOrigin: hasOrigin, HasStatedID: true, MayBeSeparate: true, IsUnpaid: true}
+			}
 			continue
 		}
 		if payment.Position != entry.Position {

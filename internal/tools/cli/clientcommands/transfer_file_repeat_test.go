@@ -85,6 +85,25 @@ func TestExportIsNotPaidWhileTheFirstOneIsPending(t *testing.T) {
 	runFile(t, send+" --no-wait")
 	ledger.StartFinalizingWithHeartbeat()
 	require.Equal(t, "rejected/AM05 rejected/AM05", formatStatuses(runFile(t, send)))
+	expectError(t, send+" --retry-rejected", "it equals payment")
+}
+
+func TestExportOfAPartlyPaidFileIsRefused(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	const amounts = "1 2000000 3000000"
+	require.Equal(t, "final rejected/AM04 rejected/AM04", formatStatuses(runFile(t, newExportCommand(t, amounts))))
+	expectError(t, newExportCommand(t, amounts), "row 2: it equals payment")
+	require.Equal(t, "rejected/AM04 rejected/AM04", formatStatuses(runFile(t, newExportCommand(t, "2000000 3000000"))))
+}
+
+func TestRowWithAnIDIsRetriedAfterItsEqualRowWasDeleted(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	lines := strings.SplitAfter(addIDs(formatRows("600000", "600000")), "\n")
+	require.Equal(t, "final rejected/AM04", formatStatuses(runFile(t, newFileCommand(t, strings.Join(lines, "")))))
+	expectOutput(t, "account issue usd --amount 200000 --currency USD", "Status: final")
+	require.Equal(t, "final", formatStatuses(runFile(t, newFileCommand(t, lines[0]+lines[2])+" --retry-rejected")))
 }
 
 func TestMessageWithNewUETRsIsRefusedUnderItsMessageID(t *testing.T) {
