@@ -7,8 +7,8 @@ import (
 
 // SubmitOrderedTransfers is SubmitTransfers without Options.Wait, for transfers whose outcomes depend on their order. The node
 // keeps the order only within a request. So each retry repeats the whole request, and where the transfers take several,
-// the next one waits until the earlier transfers have positions. After a transfer that needs an approval, the later requests are
-// not sent, and their transfers get CodeApprovalRequired too.
+// the next one waits until the earlier transfers have positions. After CodeApprovalRequired or CodeUnknownPrecedingID,
+// the later requests are not sent, and their transfers get that code too.
 func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []TransferRequest, options Options) ([]Result, error) {
 	results := make([]Result, len(transfers))
 	isInDoubt := false // A request that was then split may have been stored.
@@ -24,7 +24,7 @@ func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []Transfe
 			maxItemCount, isInDoubt = (end-start+1)/2, mayHaveStored(err)
 		case err != nil || slices.ContainsFunc(results[start:end], func(result Result) bool { return result.Error != nil && result.Error.IsRetryable }):
 			return results, err
-		case postponeAfterApproval(results[start:end], results[end:]):
+		case postponeUnsent(results[start:end], results[end:]):
 			return results, nil
 		default:
 			start = end
@@ -33,15 +33,17 @@ func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []Transfe
 	return results, nil
 }
 
-// postponeAfterApproval refuses unsent if one of sent needs an approval, and reports whether it does. The node holds back the
-// transfers that compete for its funds only within that request.
-func postponeAfterApproval(sent, unsent []Result) bool {
-	index := slices.IndexFunc(sent, func(result Result) bool { return result.Error != nil && result.Error.Code == CodeApprovalRequired })
+// postponeUnsent refuses unsent if one of sent is held back for a later call, and reports whether it does.
+// The node keeps other transfers from overtaking it only within that request.
+func postponeUnsent(sent, unsent []Result) bool {
+	index := slices.IndexFunc(sent, func(result Result) bool {
+		return result.Error != nil && (result.Error.Code == CodeApprovalRequired || result.Error.Code == CodeUnknownPrecedingID)
+	})
 	if index < 0 {
 		return false
 	}
 	problem := *sent[index].Error
-	problem.Detail = "this call did not send the transfer, because it must follow one that needs an approval: " + problem.Detail
+	problem.Detail = "this call did not send the transfer, because it must follow one that was refused: " + problem.Detail
 	for unsentIndex := range unsent {
 		unsent[unsentIndex].Error = new(problem)
 	}

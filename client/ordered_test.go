@@ -9,12 +9,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 )
 
-func TestNoPartOfASplitRequestFollowsATransferThatNeedsAnApproval(t *testing.T) {
+func TestNoPartOfASplitRequestFollowsATransferThatWasHeldBack(t *testing.T) {
 	t.Parallel()
-	node := newScriptedClient(t, respondInTurn(respondWithStatus(http.StatusRequestEntityTooLarge, "too large"),
-		respondWithText(`{"results":[{"error":{"status":403,"code":"approval_required"}}]}`), respondWithText(`{"results":[{"status":"pending"}]}`)))
-	for _, result := range must(node.SubmitOrderedTransfers(t.Context(), newTransfers(2), client.Options{})) {
-		require.NotNil(t, result.Error)
-		require.Equal(t, client.CodeApprovalRequired, result.Error.Code)
+	for code, status := range map[string]int{client.CodeApprovalRequired: http.StatusForbidden, client.CodeUnknownPrecedingID: http.StatusConflict} {
+		node := newScriptedClient(t, respondInTurn(respondWithStatus(http.StatusRequestEntityTooLarge, "too large"),
+			respondWithText(`{"results":[{"error":{"status":%d,"code":%q}}]}`, status, code), respondWithText(`{"results":[{"status":"pending"}]}`)))
+		for _, result := range must(node.SubmitOrderedTransfers(t.Context(), newTransfers(2), client.Options{})) {
+			require.NotNil(t, result.Error, code)
+			require.Equal(t, code, result.Error.Code)
+		}
 	}
 }
