@@ -53,7 +53,12 @@ func (c *chargeCounter) countUntilCanceled(ctx context.Context) {
 func (c *chargeCounter) countCharges(ctx context.Context) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	isCurrent := c.Tokens.IsCurrent()
 	c.Tokens.ConfirmTime()
+	if isCurrent {
+		dayStart := c.Network.GetSlotTime(c.Store.GetHead().Checkpoint.Slot).Truncate(limitPeriod)
+		c.Tokens.ResolveOverwrite(func() bool { return c.Submissions.HasLostOffersSince(dayStart) })
+	}
 	position, isFound := c.Tokens.FindUncountedPosition()
 	if !isFound {
 		return nil
@@ -83,6 +88,9 @@ func (c *chargeCounter) countCharges(ctx context.Context) error {
 		}
 		c.Tokens.ApplyCharges(charges, position, endPosition)
 		position = endPosition
+	}
+	if isCurrent {
+		c.Tokens.CompleteCount(head.Checkpoint.LedgerSize, c.Network.GetSlotTimeMs(head.Checkpoint.Slot))
 	}
 	if ctx.Err() == nil && !c.hasCountedPending {
 		c.Tokens.IncludePendingCharges(slices.Collect(maps.Values(pending)))
@@ -158,7 +166,9 @@ func (c *chargeCounter) describeCharge(payment *protocol.Operation) tokenstore.C
 	}
 	if payment.Kind == protocol.KindExchange && payment.Creditor == c.Self {
 		leg, _ := protocol.DecodeCounterLeg(payment.Payload) // This node has signed the leg, or the ledger has applied it.
-		return tokenstore.Charge{Credential: payment.Extensions.GetValue(protocol.ExtensionCounterCredential), Amount: leg.Amount, Currency: leg.Currency}
+		return tokenstore.Charge{
+			Credential: payment.Extensions.GetValue(protocol.ExtensionCounterCredential), Amount: leg.Amount, Currency: leg.Currency, Offer: tokenstore.NewOffer(payment),
+		}
 	}
 	return tokenstore.Charge{}
 }

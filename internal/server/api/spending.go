@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
@@ -70,10 +72,27 @@ func (s *submissionService) beginSignedSubmission(request *http.Request, operati
 
 // beginSpending is tokenstore.Store.BeginSpending with the refunds of every final entry.
 func (s *submissionService) beginSpending(request *http.Request, payments []tokenstore.Payment) (*tokenstore.Spending, error) {
-	if err := s.charges.countCharges(request.Context()); err != nil {
+	if err := s.updateLimits(request); err != nil {
 		return nil, err
 	}
 	return s.beginApprovedSpending(getToken(request), payments)
+}
+
+// updateLimits returns nil once the daily sums and the shares of the request's token follow from a recent enough ledger.
+// A node that is behind the token's creation could lack the registration of a node that shares its limits.
+func (s *submissionService) updateLimits(request *http.Request) error {
+	token := getToken(request)
+	isBehindToken := func() bool {
+		checkpoint := s.Store.GetHead().Checkpoint
+		return token.HasDailyLimit() && s.Tokens.IsShared() && checkpoint.LedgerSize < token.GetCredential().LedgerSize && s.Network.GetSlotTime(checkpoint.Slot).Before(token.CreatedAt)
+	}
+	if isBehindToken() {
+		s.repeatAfterCommits(request.Context(), responseOptions{waitDeadline: time.Now().Add(originalWaitTimeout)}, isBehindToken)
+	}
+	if isBehindToken() {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "this node's ledger precedes the creation of token %q; repeat the request, or use another node", token.GetName())
+	}
+	return s.charges.countCharges(request.Context())
 }
 
 // beginApprovedSpending is tokenstore.Store.BeginSpending with the ledger's revocations of the approvers.
@@ -137,7 +156,11 @@ func (s *submissionService) describeOffer(exchange protocol.Operation, leg proto
 	if !exchange.HasAgreedMemo() {
 		exchange.Memo = nil // It is plaintext, and the counter leg does not sign it.
 	}
-	return tokenstore.Payment{Amount: leg.Amount, Currency: leg.Currency, Operation: &exchange, EncodeContent: func(terms *protocol.Operation) []byte {
+	var offer tokenstore.Offer
+	if exchange.Extensions.GetValue(protocol.ExtensionCounterCredential) != nil {
+		offer = tokenstore.NewOffer(&exchange)
+	}
+	return tokenstore.Payment{Amount: leg.Amount, Currency: leg.Currency, Operation: &exchange, Offer: offer, EncodeContent: func(terms *protocol.Operation) []byte {
 		return binary.BigEndian.AppendUint64(s.encodeContent(terms), uint64(terms.ExpiresAtMs))
 	}}
 }
@@ -151,13 +174,19 @@ func (s *submissionService) signLimitedCounterLeg(request *http.Request, exchang
 	var requestID protocol.Hash
 	if token.HasLimits() { // A backup holds it, and must confirm no guess of the root token.
 		requestID = token.ComputePaymentID(payment)
-		if err := cmp.Or(s.checkOfferDecline(requestID), s.charges.countCharges(request.Context())); err != nil {
+		if err := cmp.Or(s.checkOfferDecline(requestID), s.updateLimits(request)); err != nil {
 			return protocol.CounterLeg{}, err
 		}
 	}
-	return s.Submissions.SignCounterLeg(exchange, leg, requestID, func(isRepeat bool) error {
+	return s.Submissions.SignCounterLeg(exchange, leg, requestID, func(isRepeat, isSigned bool) error {
 		err := s.confirmToken(request)
 		if err != nil || !token.HasLimits() {
+			return err
+		}
+		if !isSigned {
+			if err = s.Tokens.CheckPayment(token, payment, isRepeat); err != nil {
+				s.logDenial(request, token, err)
+			}
 			return err
 		}
 		spending, err := s.beginApprovedSpending(token, []tokenstore.Payment{payment})

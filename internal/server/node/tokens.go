@@ -56,7 +56,10 @@ func (n *node) openTokens() error {
 		IsCurrent: func() bool {
 			return n.status.Load() != nil && n.GetStatus().State == client.NodeReady && !n.network.IsFinalityBehind(n.clock.GetTime(), n.state.GetHead().Checkpoint.Slot)
 		},
-		IdentityKey:          protocol.NewSigner(n.Keys.Identity).GetPublicKey(),
+		IdentityKey: protocol.NewSigner(n.Keys.Identity).GetPublicKey(),
+		CountRecentNodes: func(ledgerSize uint64, since time.Time) int {
+			return n.state.CountRecentNodes(n.network, n.member, ledgerSize, since)
+		},
 		FindRegistrationTime: n.findRegistrationTime,
 		ListFormerPeers:      n.listFormerTokenPeerKeys,
 		CountNodes:           n.newNodeCounter(), ListPeers: n.listTokenPeerKeys, ComputeProof: keyring.ComputeNodeProof,

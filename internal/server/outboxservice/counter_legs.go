@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,28 +17,53 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/pebbledb"
 )
 
+const (
+	// maxConcurrentLegSignatures bounds the counter legs that precede a batch in the signer's queue.
+	maxConcurrentLegSignatures = 4
+	legSignatureQueueTimeout   = 2 * time.Second
+)
+
 // SignCounterLeg returns leg with the key and signature by which the node's member, the creditor of
 // exchange, agrees to it. The debtor can spend the result until the expiry, so that has the bounds of
 // the member's own payments, and the terms are durable before the signature is returned. requestID identifies
 // the submitter and the whole offer. authorize can refuse every request, and learns whether it has permitted that one before.
-func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.CounterLeg, requestID protocol.Hash, authorize func(isRepeat bool) error) (protocol.CounterLeg, error) {
+// It is called before the signer is used, and again with isSigned. Only the second call may charge the offer, since the signer can fail.
+func (s *Service) SignCounterLeg(exchange protocol.Operation, leg protocol.CounterLeg, requestID protocol.Hash, authorize func(isRepeat, isSigned bool) error) (protocol.CounterLeg, error) {
 	var err error
 	s.runStep(func() { leg.Key, err = s.machine.SelectCounterLegKey(&exchange) })
 	if err != nil {
 		return protocol.CounterLeg{}, err
 	}
+	if err := s.recordOffer(nil, requestID, func(isRepeat bool) error { return authorize(isRepeat, false) }); err != nil {
+		return protocol.CounterLeg{}, err
+	}
 	message := protocol.BuildSignedMessage(protocol.DomainExchange, s.config.Network.GenesisHash, protocol.GetExchangeTerms(&exchange, &leg))
-	if leg.Signature, err = protocol.RequestSignature(s.signing.ctx, protocol.SelectSigner(s.config.PaymentSigner, leg.Key), message); err != nil {
-		return protocol.CounterLeg{}, outbox.ErrSignerUnavailable // The status has the cause.
+	if leg.Signature, err = s.requestLegSignature(leg.Key, message); err != nil {
+		return protocol.CounterLeg{}, err
 	}
 	exchange.Memo, exchange.Payload = nil, leg.AppendTo(nil) // The memo is plaintext in protocol version 1.
-	if err := s.recordOffer(&exchange, requestID, authorize); err != nil {
+	if err := s.recordOffer(&exchange, requestID, func(isRepeat bool) error { return authorize(isRepeat, true) }); err != nil {
 		return protocol.CounterLeg{}, err
 	}
 	return leg, nil
 }
 
-// recordOffer stores exchange if authorize permits it. It does not wait for a blocked write, which then continues in the background.
+// requestLegSignature keeps counter legs from filling the connection backlog of an external signer, which would count as its failure.
+func (s *Service) requestLegSignature(key protocol.PublicKey, message []byte) (protocol.Signature, error) {
+	select {
+	case s.legSignatures <- struct{}{}:
+		defer func() { <-s.legSignatures }()
+	case <-time.After(legSignatureQueueTimeout):
+		return protocol.Signature{}, fmt.Errorf("%w: the counter leg waited %s for the signer", outbox.ErrOverloaded, legSignatureQueueTimeout)
+	}
+	signature, err := protocol.RequestSignature(s.signing.ctx, protocol.SelectSigner(s.config.PaymentSigner, key), message)
+	if err != nil {
+		return signature, outbox.ErrSignerUnavailable // The status has the cause.
+	}
+	return signature, nil
+}
+
+// recordOffer stores exchange, unless that is nil, if authorize permits it. It does not wait for a blocked write, which then continues in the background.
 func (s *Service) recordOffer(exchange *protocol.Operation, requestID protocol.Hash, authorize func(isRepeat bool) error) error {
 	select {
 	case s.expiries.exchangeSemaphore <- struct{}{}:
@@ -64,7 +90,7 @@ func (s *Service) recordOffer(exchange *protocol.Operation, requestID protocol.H
 	if err != nil {
 		return s.stopOnStoreError(err)
 	}
-	if err := authorize(isRepeat); err != nil {
+	if err := authorize(isRepeat); err != nil || exchange == nil {
 		return err
 	}
 	isWriting = true

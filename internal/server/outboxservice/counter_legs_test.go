@@ -20,7 +20,7 @@ import (
 func TestSignedCounterLegSurvivesPowerLoss(t *testing.T) {
 	f := newFixture(t)
 	exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, Memo: []byte("plaintext"), ExpiresAtMs: f.getExpiryMs(10)}
-	leg, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool) error { return nil })
+	leg, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool, bool) error { return nil })
 	requireError(t, nil, err)
 	f.restartAfterPowerLoss()
 	actual, _, err := f.ReadSignedExchanges(nil, 10)
@@ -36,7 +36,7 @@ func TestCursorReachesEverySignedExchange(t *testing.T) {
 	f := newFixture(t)
 	for number := range byte(3) {
 		exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, ID: protocol.OperationID{number}, ExpiresAtMs: f.getExpiryMs(10)}
-		_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool) error { return nil })
+		_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool, bool) error { return nil })
 		require.NoError(t, err)
 	}
 	firstPage, cursor, firstErr := f.ReadSignedExchanges(nil, 2)
@@ -66,7 +66,7 @@ func TestBlockedCounterLegWriteEndsItsRequests(t *testing.T) {
 	errs := make(chan error, 3)
 	signLeg := func() {
 		exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, ExpiresAtMs: f.getExpiryMs(10)}
-		_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool) error { return nil })
+		_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool, bool) error { return nil })
 		errs <- err
 	}
 	for _, requestCount := range []int{2, 1} { // The last request starts after the timeout.

@@ -42,6 +42,11 @@ func readLostOffersTime(config *Config) (timeMs int64, _ error) {
 	return timeMs, writeLostOffersTime(fs, config.Directory, timeMs)
 }
 
+// HasLostOffersSince reports whether the outbox may lack a counter leg or a charge from instant or later.
+func (s *Service) HasLostOffersSince(instant time.Time) bool {
+	return s.lostOffersTimeMs >= instant.UnixMilli()
+}
+
 // DescribeMissingOffers returns why an offer that ReadSignedExchanges lacks may debit the member, or "".
 func (s *Service) DescribeMissingOffers() string {
 	network := s.config.Network

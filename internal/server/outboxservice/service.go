@@ -99,6 +99,8 @@ type Service struct {
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
 	offerCopies      offerCopies
+	// legSignatures is a semaphore of the counter legs that are being signed.
+	legSignatures    chan struct{}
 	receivedMessages chan []receivedMessage // Like routerItems.
 
 	router        *outbox.Router // Owned by runRouter.
@@ -131,7 +133,7 @@ type Service struct {
 // it closes the files.
 func Open(config Config) (*Service, error) {
 	s := &Service{
-		config: config,
+		config: config, legSignatures: make(chan struct{}, maxConcurrentLegSignatures),
 		droppedEvents: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 			Name: "lindqvist_outbox_dropped_events_total", Help: "Blocks, commits, quota notices, batches and announcements dropped by a full queue.",
 		}),

@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) signOffer() {
 	exchange := protocol.Operation{Kind: protocol.KindExchange, Member: 1, ExpiresAtMs: f.getExpiryMs(f.GetHead().Checkpoint.Slot + 10)}
-	_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool) error { return nil })
+	_, err := f.SignCounterLeg(exchange, protocol.CounterLeg{Amount: 5}, protocol.Hash{}, func(bool, bool) error { return nil })
 	require.NoError(f.t, err)
 }
 

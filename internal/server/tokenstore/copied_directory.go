@@ -10,6 +10,30 @@ func (s *Store) isCopy(usage usageState) bool {
 	return usage.DirectoryID != "" && !durablefile.HasFileID(s.config.Directory, usage.DirectoryID)
 }
 
+// isOverwrittenFile reports whether usage was written to another file than the one that has it, as after cp -a into the directory.
+func (s *Store) isOverwrittenFile(usage usageState) bool {
+	return usage.FileID != "" && !durablefile.HasFileID(s.usageFile.getPath(), usage.FileID)
+}
+
+// ResolveOverwrite treats today's limits as spent if the usage file was overwritten and mayLackCharges reports true. Otherwise the
+// ledger and the outbox have every charge that the file lacks. The node's ledger must be current.
+func (s *Store) ResolveOverwrite(mayLackCharges func() bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isOverwritten {
+		return
+	}
+	s.isOverwritten = false
+	s.usageFile.version.Add(1)
+	tokens := *s.tokensByHash.Load()
+	for key, current := range s.usages {
+		if token := tokens[key.Token]; token != nil && mayLackCharges() {
+			current.advanceDay(getDay(s.config.GetLedgerTime()))
+			current.spent, current.isRecounting = token.findLimit(key.Currency).Daily, true
+		}
+	}
+}
+
 // resetApprovals durably requires a new decision for every approved payment. Another node of the member
 // that has the decision sends it again. Any approval may have been used since the copy.
 func (s *Store) resetApprovals() error {

@@ -3,6 +3,7 @@ package tokenstore
 import (
 	"crypto/sha512"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -40,6 +41,38 @@ func (s *Store) checkExpiry(creator *Token, expiresAt time.Time) error {
 		return fmt.Errorf("%w: token %q can create only tokens whose expires_at is at most its own, %s", ErrForbidden, creator.GetName(), limit.Format(time.RFC3339))
 	}
 	return nil
+}
+
+// expiredTokenRetention is how long a store keeps an expired token. It outlasts the token's approvals and pending operations.
+const expiredTokenRetention = 7 * 24 * time.Hour
+
+// isPastRetention reports whether the store deletes a token. No node can revive it, because every valid copy has its expiry.
+func (s *Store) isPastRetention(defined *definition) bool {
+	expiresAt := defined.Request.ExpiresAt
+	return !expiresAt.IsZero() && s.config.GetLedgerTime().Sub(expiresAt) > expiredTokenRetention
+}
+
+func (s *Store) deleteUsagesLocked(defined *definition) {
+	for _, key := range defined.listUsageKeys() {
+		delete(s.usages, key)
+	}
+}
+
+func (s *Store) deleteExpiredTokensLocked() {
+	var remaining map[protocol.Hash]*Token
+	for hash, token := range *s.tokensByHash.Load() {
+		if s.isPastRetention(&token.definition) {
+			if remaining == nil {
+				remaining = maps.Clone(*s.tokensByHash.Load())
+			}
+			delete(remaining, hash)
+			s.deleteUsagesLocked(&token.definition)
+		}
+	}
+	if remaining != nil {
+		s.tokensByHash.Store(&remaining)
+		s.stateFile.version.Add(1)
+	}
 }
 
 // restoreExpiry returns the replacement of a token whose expiry release 0.3.0 has dropped. A revocation of either ends both.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -83,16 +84,18 @@ func (f *stateFile) writeVersion(requiredVersion uint64) error {
 
 func (f *stateFile) writeValueLocked() error {
 	version := f.version.Load()
-	var payload []byte
 	var err error
 	if f.savedVersion.Load() == 0 {
 		err = durablefile.CreateDirectory(f.config.FS, f.config.Directory)
 	}
 	if err == nil {
-		payload, err = json.Marshal(f.capture())
-	}
-	if err == nil {
-		err = durablefile.ReplaceFrame(f.config.FS, f.getPath(), payload)
+		err = durablefile.Replace(f.config.FS, f.getPath(), func(file vfs.File) error {
+			payload, err := json.Marshal(f.capture()) // The value can name the temporary file.
+			if err != nil {
+				return err
+			}
+			return durablefile.WriteFrame(file, payload)
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", f.getPath(), err)

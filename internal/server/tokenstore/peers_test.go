@@ -105,7 +105,7 @@ func TestRemovedNodeKeepsItsDailyShareOnlyOnTheDayOfItsRemoval(t *testing.T) {
 	m := newMember(t, 2)
 	store := m.openStore(vfs.NewCrashableMem())
 	secret := m.createToken(store, client.TokenLimit{Daily: "100"})
-	m.removedCount, m.now = 1, m.now.Add(time.Second)
+	m.removedCount, m.removalTime = 1, m.now
 	m.requireError(ErrLimitExceeded, m.payAmount(store, secret, 51))
 	m.now = m.now.AddDate(0, 0, 1)
 	store = m.restartAfterPowerLoss(store)

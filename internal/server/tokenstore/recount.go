@@ -3,6 +3,7 @@ package tokenstore
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -36,6 +37,8 @@ type Charge struct {
 	Credential []byte
 	Amount     uint64
 	Currency   protocol.CurrencyCode
+	// Offer is set for a counter leg.
+	Offer Offer
 }
 
 // HasDailyLimit reports whether the payments of t have charges.
@@ -46,18 +49,33 @@ func (t *Token) HasDailyLimit() bool { return len(t.listUsageKeys()) > 0 }
 func (s *Store) EncodeCredential(token *Token) []byte {
 	credential := token.credential
 	if token.HasDailyLimit() {
-		credential.NodeData = s.encodeChargeData(getDay(s.config.GetLedgerTime()))
+		var keyPrefix string
+		if s.config.CountNodes() > 1 {
+			keyPrefix = string(s.config.IdentityKey[:chargeNodeBytes])
+		}
+		credential.NodeData = encodeChargeData(getDay(s.config.GetLedgerTime()), keyPrefix)
 	}
 	return credential.AppendTo(nil)
 }
 
-// encodeChargeData omits the key of a member's only node, so that a rotation of that key changes nothing.
-func (s *Store) encodeChargeData(day int64) string {
-	data := binary.BigEndian.AppendUint16(make([]byte, 0, chargeDayBytes+chargeNodeBytes), uint16(day))
-	if s.config.CountNodes() > 1 {
-		data = append(data, s.config.IdentityKey[:chargeNodeBytes]...)
+func encodeChargeData(day int64, keyPrefix string) string {
+	return string(binary.BigEndian.AppendUint16(make([]byte, 0, chargeDayBytes), uint16(day))) + keyPrefix
+}
+
+// listKeyPrefixesLocked returns every form in which a charge can name this node. A member's only node states no key. A later
+// node may count those charges too: it has the whole limit as spent on the day of its registration, so their refunds leave that an upper bound.
+func (s *Store) listKeyPrefixesLocked() []string {
+	prefixes := []string{""}
+	if s.config.CountNodes() == 1 {
+		return prefixes
 	}
-	return string(data)
+	peers := s.config.ListPeers()
+	for _, key := range s.identityKeys { // The disk image of another node has that node's key.
+		if key == s.config.IdentityKey || !slices.Contains(peers, key) {
+			prefixes = append(prefixes, string(key[:chargeNodeBytes]))
+		}
+	}
+	return prefixes
 }
 
 // FindUncountedPosition returns the first position that ApplyCharges needs. There is none without a valid token with a daily limit.
@@ -83,6 +101,7 @@ type chargeKey struct {
 // indexUsagesLocked returns the decided usages of the current day.
 func (s *Store) indexUsagesLocked() map[chargeKey][]*usage {
 	usages, tokens, today := map[chargeKey][]*usage{}, *s.tokensByHash.Load(), getDay(s.config.GetLedgerTime())
+	keyPrefixes := s.listKeyPrefixesLocked()
 	for key, current := range s.usages {
 		token := tokens[key.Token]
 		if token == nil || token.IsRevoked() || current.isUndecided {
@@ -91,10 +110,12 @@ func (s *Store) indexUsagesLocked() map[chargeKey][]*usage {
 		if len(current.holds) == 0 { // A request in progress must be charged to the day under which the file has its hold.
 			current.advanceDay(today)
 		}
-		credential := token.credential
-		credential.NodeData = s.encodeChargeData(current.day)
-		selector := chargeKey{string(credential.AppendTo(nil)), key.Currency}
-		usages[selector] = append(usages[selector], current)
+		for _, keyPrefix := range keyPrefixes {
+			credential := token.credential
+			credential.NodeData = encodeChargeData(current.day, keyPrefix)
+			selector := chargeKey{string(credential.AppendTo(nil)), key.Currency}
+			usages[selector] = append(usages[selector], current)
+		}
 	}
 	return usages
 }
@@ -111,6 +132,7 @@ func (s *Store) ApplyCharges(charges []Charge, firstPosition, endPosition uint64
 		}
 	}
 	for _, charge := range charges {
+		s.closeOfferLocked(charge)
 		candidates := usages[chargeKey{string(charge.Credential), charge.Currency}]
 		for _, current := range candidates {
 			isAttributable := len(candidates) == 1 || charge.Event == ChargePaid
@@ -131,13 +153,26 @@ func (s *Store) ApplyCharges(charges []Charge, firstPosition, endPosition uint64
 func (u *usage) applyCharge(charge Charge) {
 	if charge.Event == ChargePaid {
 		u.paid = addSaturating(u.paid, charge.Amount)
-	} else {
+	} else if !u.isRecounting {
 		u.spent -= min(u.spent, charge.Amount)
 	}
 	if charge.Event == ChargeReleased {
 		u.paid -= min(u.paid, charge.Amount)
 	}
 	u.spent = max(u.spent, u.paid)
+}
+
+// CompleteCount follows ApplyCharges up to a current checkpoint with ledgerSize and the ledger time timeMs.
+func (s *Store) CompleteCount(ledgerSize uint64, timeMs int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tokens := *s.tokensByHash.Load()
+	for key, current := range s.usages {
+		if token := tokens[key.Token]; token != nil && !current.isUndecided && max(current.countedSize, token.credential.LedgerSize) >= ledgerSize {
+			current.isRecounting = false
+			current.refundExpiredOffers(timeMs)
+		}
+	}
 }
 
 // IncludePendingCharges raises each sum to its paid amount plus its part of pending, the payments that can still get an entry.

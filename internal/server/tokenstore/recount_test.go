@@ -14,7 +14,7 @@ import (
 func (m *member) chargeAmount(store *Store, secret string, amount uint64, event ChargeEvent, position uint64) Charge {
 	credential := store.EncodeCredential(store.FindToken(secret))
 	m.requireError(nil, m.payAmount(store, secret, amount))
-	return Charge{event, position, credential, amount, currencies[0].Code}
+	return Charge{event, position, credential, amount, currencies[0].Code, Offer{}}
 }
 
 func getSpentAmount(store *Store) string { return store.DescribeTokens()[0].SpentToday["JPY"] }

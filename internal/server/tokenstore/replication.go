@@ -62,7 +62,6 @@ func (s *Store) ExportStateWhileBehind() (encodedParts [][]byte, _ error) {
 
 func (s *Store) exportState(state sharedState) (encodedParts [][]byte, _ error) {
 	s.markShared()
-	s.observeNodes()
 	if s.syncFiles() != nil {
 		state.Approvals = nil // The receiver takes a decline as stored here. A revocation must still reach it.
 	}
@@ -168,7 +167,10 @@ func (s *Store) mergeTokensLocked(records []tokenRecord) {
 	tokens, isChanged := maps.Clone(*s.tokensByHash.Load()), false
 	for _, record := range records {
 		token := tokens[record.Definition.Hash]
-		if token == nil {
+		if token == nil && s.isPastRetention(&record.Definition) {
+			s.deleteUsagesLocked(&record.Definition)
+			continue
+		} else if token == nil {
 			token, isChanged = s.newToken(record.Definition), true
 			tokens[token.Hash] = token
 			s.initializeUsageLocked(token)

@@ -2,6 +2,7 @@ package tokenstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -15,6 +16,8 @@ type Payment struct {
 	Operation *protocol.Operation
 	// EncodeContent returns bytes that are equal for a request and its repeats, and for nothing else.
 	EncodeContent func(*protocol.Operation) []byte
+	// Offer is set for a counter leg whose exchange must state the token's credential, so that the ledger shows its use.
+	Offer Offer
 
 	isCharged bool
 }
@@ -35,6 +38,33 @@ type Spending struct {
 
 // BeginSpending starts a request of token. Unless it fails, ReleaseHolds must follow.
 func (s *Store) BeginSpending(token *Token, payments []Payment) (*Spending, error) {
+	spending, sums := s.newSpending(token, payments)
+	spending.addHolds(sums)
+	if err := s.usageFile.syncChanges(); err != nil {
+		spending.removeHolds()
+		return nil, err
+	}
+	return spending, nil
+}
+
+// CheckPayment returns the error that AuthorizePayments would now return for payment, and durably requests its approval if
+// it needs one. It charges nothing. isCharged has the effect of MarkCharged.
+func (s *Store) CheckPayment(token *Token, payment Payment, isCharged bool) error {
+	payment.isCharged = isCharged
+	spending, _ := s.newSpending(token, []Payment{payment})
+	s.mutex.Lock()
+	s.deleteExpiredApprovalsLocked()
+	spending.usages[payment.Currency] = s.findUsageLocked(token, payment.Currency)
+	_, err := spending.checkPaymentsLocked([]int{0})
+	s.mutex.Unlock()
+	if errors.Is(err, ErrApprovalRequired) {
+		return cmp.Or(s.syncFiles(), err)
+	}
+	return err
+}
+
+// newSpending returns a Spending without holds, and the sums of the payments that it can permit.
+func (s *Store) newSpending(token *Token, payments []Payment) (*Spending, map[protocol.CurrencyCode]uint64) {
 	s.ConfirmTime()
 	spending := &Spending{s, token, payments, map[int]protocol.Hash{}, map[protocol.CurrencyCode]*usage{}, s.countShares(token)}
 	sums := map[protocol.CurrencyCode]uint64{}
@@ -48,12 +78,7 @@ func (s *Store) BeginSpending(token *Token, payments []Payment) (*Spending, erro
 			spending.approvalIDs[index] = s.findApprovalID(token, payment)
 		}
 	}
-	spending.addHolds(sums)
-	if err := s.usageFile.syncChanges(); err != nil {
-		spending.removeHolds()
-		return nil, err
-	}
-	return spending, nil
+	return spending, sums
 }
 
 func (p *Spending) addHolds(sums map[protocol.CurrencyCode]uint64) {
@@ -94,9 +119,30 @@ func (p *Spending) ListDeclines() map[int]error {
 }
 
 // AuthorizePayments charges all of the payments at indexes, or none. It does not wait for a disk.
-func (p *Spending) AuthorizePayments(indexes ...int) (err error) {
+func (p *Spending) AuthorizePayments(indexes ...int) error {
 	p.store.mutex.Lock()
 	defer p.store.mutex.Unlock()
+	sums, err := p.checkPaymentsLocked(indexes)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		if approvalID, needsApproval := p.approvalIDs[index]; needsApproval {
+			p.store.markApprovalUsedLocked(approvalID)
+		}
+		if charged := p.usages[p.payments[index].Currency]; charged != nil {
+			charged.recordOffer(p.payments[index])
+		}
+	}
+	for currency, charged := range p.usages {
+		charged.spent += sums[currency]
+		charged.holds[p] -= sums[currency]
+	}
+	return nil
+}
+
+// checkPaymentsLocked returns the sums of the uncharged payments at indexes, if the limits and the approvals permit all.
+func (p *Spending) checkPaymentsLocked(indexes []int) (_ map[protocol.CurrencyCode]uint64, err error) {
 	sums := map[protocol.CurrencyCode]uint64{}
 	for _, index := range indexes {
 		payment := p.payments[index]
@@ -105,7 +151,7 @@ func (p *Spending) AuthorizePayments(indexes ...int) (err error) {
 		}
 		sums[payment.Currency] = addSaturating(sums[payment.Currency], payment.Amount)
 		if err := p.checkLimits(payment, sums[payment.Currency]); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for _, index := range indexes {
@@ -113,19 +159,7 @@ func (p *Spending) AuthorizePayments(indexes ...int) (err error) {
 			err = cmp.Or(err, p.store.requestApprovalLocked(p.token, approvalID, p.payments[index]))
 		}
 	}
-	if err != nil {
-		return err
-	}
-	for _, index := range indexes {
-		if approvalID, needsApproval := p.approvalIDs[index]; needsApproval {
-			p.store.markApprovalUsedLocked(approvalID)
-		}
-	}
-	for currency, charged := range p.usages {
-		charged.spent += sums[currency]
-		charged.holds[p] -= sums[currency]
-	}
-	return nil
+	return sums, err
 }
 
 // checkLimits checks payment, with which the uncharged payments in its currency total sum.
@@ -146,7 +180,7 @@ func (p *Spending) checkLimits(payment Payment, sum uint64) error {
 	return nil
 }
 
-// ReleaseHolds durably returns what was held and not charged, and stores the requested and the used approvals.
+// ReleaseHolds durably returns what was held and not charged, and stores the offers and the requested and the used approvals.
 func (p *Spending) ReleaseHolds() (err error) {
 	if len(p.approvalIDs) > 0 {
 		err = p.store.syncFiles() // The use of an approval is durable before its hold ends.
@@ -163,7 +197,7 @@ func (p *Spending) removeHolds() (hasRemainder bool) {
 	_, hasRemainder = p.store.approvalHolds[p]
 	delete(p.store.approvalHolds, p)
 	for _, held := range p.usages {
-		hasRemainder = hasRemainder || held.holds[p] > 0
+		hasRemainder = hasRemainder || held.holds[p] > 0 || p.payments[0].Offer != (Offer{}) // An offer is the only payment of its request.
 		delete(held.holds, p)
 	}
 	if hasRemainder {

@@ -45,7 +45,7 @@ func (s *Store) restartUsageLocked(registrationTime time.Time) {
 	tokens := *s.tokensByHash.Load()
 	for key, current := range s.usages {
 		if token := tokens[key.Token]; token != nil && token.CreatedAt.Before(registrationTime) && current.day <= getDay(registrationTime) {
-			current.day, current.spent = getDay(registrationTime), token.findLimit(key.Currency).Daily
+			current.day, current.spent, current.isRecounting = getDay(registrationTime), token.findLimit(key.Currency).Daily, true
 		}
 	}
 }
@@ -53,7 +53,8 @@ func (s *Store) restartUsageLocked(registrationTime time.Time) {
 // decideShareLocked starts the sum of a token from another node. If the token is older than the store, a lost
 // predecessor or the other nodes may have spent today's share, so none of it is left.
 func (s *Store) decideShareLocked(token *Token, current *usage, now time.Time) {
-	if current.day, current.isUndecided = getDay(now), false; !token.CreatedAt.Before(s.startTime) {
+	current.day, current.isUndecided = getDay(now), false
+	if current.isRecounting = token.CreatedAt.Before(s.startTime); !current.isRecounting {
 		current.spent = 0
 	}
 }

@@ -42,6 +42,8 @@ type Config struct {
 	IsCurrent func() bool
 	// CountNodes returns the number of the member's nodes, including removed ones. It decreases only in a replay of the ledger.
 	CountNodes func() int
+	// CountRecentNodes, unless nil, is statestore.Store.CountRecentNodes for the member.
+	CountRecentNodes func(ledgerSize uint64, since time.Time) int
 	// IdentityKey distinguishes the charges of this node from those of the member's other nodes.
 	IdentityKey protocol.PublicKey
 	// ListPeers returns the identity keys of the member's other nodes that are not removed.
@@ -79,8 +81,10 @@ type Store struct {
 	deferred    map[protocol.PublicKey]deferredState // By sender.
 	// startTime is when this store began to record usage. It knows nothing of an older token's earlier payments.
 	// It is zero until ConfirmTime has determined it.
-	startTime   time.Time
-	activeNodes activeNodes
+	startTime time.Time
+	// isOverwritten and identityKeys are those of usageState.
+	isOverwritten bool
+	identityKeys  []protocol.PublicKey
 }
 
 // Open reads the store in config.Directory, which may be absent.
@@ -107,7 +111,7 @@ func Open(config Config) (*Store, error) {
 	}
 	isCopy := s.isCopy(usage)
 	if isCopy {
-		usage.StartTime, usage.Records = time.Time{}, nil
+		usage.StartTime, usage.Records, usage.IdentityKeys, usage.FileID = time.Time{}, nil, nil, ""
 	}
 	s.restoreUsage(usage)
 	s.mergeState(state)

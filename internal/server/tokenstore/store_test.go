@@ -22,10 +22,12 @@ type member struct {
 	// removedCount of the nodes are removed.
 	removedCount int
 	isSyncing    bool
+	// removalTime ends the last epoch in which the removed nodes were active, above the ledger size of every token.
+	removalTime time.Time
 }
 
 func newMember(t *testing.T, nodeCount int) *member {
-	return &member{t, time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC), nodeCount, 0, false}
+	return &member{t, time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC), nodeCount, 0, false, time.Time{}}
 }
 
 func (m *member) requireError(expected, actual error) {
@@ -42,6 +44,12 @@ func (m *member) openDirectory(fs vfs.FS, directory string) *Store {
 	getTime := func() time.Time { return m.now }
 	store, err := Open(Config{
 		FS: fs, Directory: directory, RootSecret: "secret", GetTime: getTime, GetLedgerTime: getTime, IsCurrent: func() bool { return !m.isSyncing },
+		CountRecentNodes: func(_ uint64, since time.Time) int {
+			if m.removalTime.Before(since) {
+				return m.nodeCount - m.removedCount
+			}
+			return m.nodeCount
+		},
 		CountNodes: func() int { return m.nodeCount }, ListPeers: func() []protocol.PublicKey { return make([]protocol.PublicKey, m.nodeCount-m.removedCount-1) },
 	})
 	m.requireError(nil, err)

@@ -19,7 +19,9 @@ import (
 const (
 	// maxTokenCount includes revoked tokens, which are kept so that no node revives them. Creation then fails.
 	maxTokenCount = 10_000
-	unlimited     = math.MaxUint64
+	// rootTokenReserve is the part of maxTokenCount that only the root token can create, as after the theft of a token with operate.
+	rootTokenReserve = 1000
+	unlimited        = math.MaxUint64
 )
 
 var allScopes = []client.Scope{client.ScopeRead, client.ScopeReadMemos, client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
@@ -183,7 +185,6 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 	if err := s.checkExpiry(creator, request.ExpiresAt); err != nil {
 		return client.Token{}, err
 	}
-	s.observeNodes() // A node that is removed by now has no share of this token.
 	secret := rand.Text()
 	defined.Hash, defined.CreatedAt, defined.LedgerSize = hashSecret(secret), s.config.GetTime().UTC(), &ledgerSize
 	if !request.ExpiresAt.IsZero() {
@@ -207,12 +208,14 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 func (s *Store) addToken(defined definition) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.deleteExpiredTokensLocked()
 	name, tokens := defined.Request.Name, s.ListTokens()
 	if name == RootName || slices.ContainsFunc(tokens, func(token *Token) bool { return token.GetName() == name && !token.IsRevoked() }) {
 		return fmt.Errorf("%w: token %q exists; choose another name, or revoke it first", ErrNameConflict, name)
 	}
-	if len(tokens) >= maxTokenCount {
-		return fmt.Errorf("%w: the member has the maximum of %d tokens, including revoked ones", ErrLimitExceeded, maxTokenCount)
+	if len(tokens) >= maxTokenCount || (defined.CreatedBy != RootName && len(tokens) >= maxTokenCount-rootTokenReserve) {
+		return fmt.Errorf("%w: the member has %d tokens, including revoked and recently expired ones; the maximum is %d, and only the root token can create the last %d",
+			ErrLimitExceeded, len(tokens), maxTokenCount, rootTokenReserve)
 	}
 	for _, key := range defined.listUsageKeys() {
 		s.usages[key] = &usage{holds: map[*Spending]uint64{}}

@@ -1,6 +1,7 @@
 package tokenstore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -8,7 +9,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
-const secondsPerDay = 24 * 60 * 60
+const (
+	secondsPerDay = 24 * 60 * 60
+	// maxIdentityKeyCount exceeds the rotations that the ledger permits a member in one day.
+	maxIdentityKeyCount = 16
+)
 
 type usageKey struct {
 	Token    protocol.Hash
@@ -23,6 +28,10 @@ type usage struct {
 	paid, countedSize uint64
 	// isUndecided is set, and the whole limit spent, until ConfirmTime knows whether the token is older than the store.
 	isUndecided bool
+	// isRecounting is set while spent does not derive from the entries that ApplyCharges has yet to read, so that
+	// they refund nothing. CompleteCount clears it.
+	isRecounting bool
+	offers       []openOffer
 	// holds are the amounts that requests in progress may still spend. The file counts them as spent.
 	holds map[*Spending]uint64
 }
@@ -33,13 +42,10 @@ type usageRecord struct {
 	Spent       uint64
 	IsUndecided bool   `json:",omitzero"`
 	Paid        uint64 `json:",omitzero"`
-	CountedSize uint64 `json:",omitzero"`
-}
-
-// activeNodes is the number of the member's nodes that are not removed, and when this store first saw that number.
-type activeNodes struct {
-	Count int
-	Since time.Time
+	// CountedSize is nil if release 0.3.0 has written the file. Spent may then be net of any refund.
+	CountedSize  *uint64
+	IsRecounting bool        `json:",omitzero"`
+	Offers       []openOffer `json:",omitempty"`
 }
 
 // usageState is the content of the usage file.
@@ -48,10 +54,14 @@ type usageState struct {
 	Records   []usageRecord
 	// WasShared is set once the store has exchanged tokens with another node.
 	WasShared       bool            `json:",omitzero"`
-	ActiveNodes     activeNodes     `json:",omitzero"`
 	HeldApprovalIDs []protocol.Hash `json:",omitempty"`
 	// DirectoryID is the durablefile.GetFileID of the directory in which the file was written.
 	DirectoryID string `json:",omitzero"`
+	// FileID is the durablefile.GetFileID of the file itself. IsOverwritten is set from a mismatch until ResolveOverwrite.
+	FileID        string `json:",omitzero"`
+	IsOverwritten bool   `json:",omitzero"`
+	// IdentityKeys are the last keys with which a node has opened the store, oldest first.
+	IdentityKeys []protocol.PublicKey `json:",omitempty"`
 }
 
 func getDay(instant time.Time) int64 { return instant.Unix() / secondsPerDay }
@@ -82,28 +92,18 @@ func (s *Store) initializeUsageLocked(token *Token) {
 	}
 }
 
-// observeNodes returns the member's active nodes, and the count that includes the removed ones.
-func (s *Store) observeNodes() (_ activeNodes, nodeCount int) {
-	if nodeCount = s.config.CountNodes(); nodeCount == 1 {
-		return activeNodes{Count: 1}, 1
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if count := 1 + len(s.config.ListPeers()); count != s.activeNodes.Count {
-		s.activeNodes = activeNodes{count, s.config.GetTime()}
-		s.usageFile.version.Add(1)
-	}
-	return s.activeNodes, nodeCount
-}
-
 // countShares returns the number of nodes that share the daily limits of token today. A removed node may have
-// spent its share on the day of its removal.
+// spent its share on the day of its removal, unless the token is newer.
 func (s *Store) countShares(token *Token) uint64 {
-	active, nodeCount := s.observeNodes()
-	if token.CreatedAt.Before(active.Since) && getDay(s.config.GetLedgerTime()) <= getDay(active.Since) {
-		return uint64(max(nodeCount, active.Count))
+	if s.config.CountNodes() == 1 {
+		return 1
 	}
-	return uint64(active.Count)
+	count := 1 + len(s.config.ListPeers())
+	if s.config.CountRecentNodes != nil {
+		dayStart := time.Unix(getDay(s.config.GetLedgerTime())*secondsPerDay, 0)
+		count = max(count, s.config.CountRecentNodes(token.credential.LedgerSize, dayStart))
+	}
+	return uint64(count)
 }
 
 // findUsageLocked returns the usage of the current day, or nil without a daily limit.
@@ -117,7 +117,7 @@ func (s *Store) findUsageLocked(token *Token, currency protocol.CurrencyCode) *u
 
 func (u *usage) advanceDay(today int64) {
 	if !u.isUndecided && u.day < today {
-		u.day, u.spent, u.paid = today, 0, 0
+		u.day, u.spent, u.paid, u.offers, u.isRecounting = today, 0, 0, nil, false
 	}
 }
 
@@ -137,15 +137,16 @@ func (s *Store) describeUsage(token *Token) map[string]string {
 }
 
 func (s *Store) captureUsage() usageState {
-	directoryID := durablefile.GetFileID(s.config.Directory)
+	directoryID, fileID := durablefile.GetFileID(s.config.Directory), durablefile.GetFileID(s.usageFile.getPath()+durablefile.TemporarySuffix)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load(), ActiveNodes: s.activeNodes, DirectoryID: directoryID}, *s.tokensByHash.Load()
+	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load(), DirectoryID: directoryID}, *s.tokensByHash.Load()
+	state.FileID, state.IsOverwritten, state.IdentityKeys = fileID, s.isOverwritten, s.identityKeys
 	for _, ids := range s.approvalHolds {
 		state.HeldApprovalIDs = append(state.HeldApprovalIDs, ids...)
 	}
 	for key, current := range s.usages {
-		record := usageRecord{key, current.day, current.spent, current.isUndecided, current.paid, current.countedSize}
+		record := usageRecord{key, current.day, current.spent, current.isUndecided, current.paid, new(current.countedSize), current.isRecounting, slices.Clone(current.offers)}
 		for _, amount := range current.holds {
 			record.Spent = addSaturating(record.Spent, amount)
 		}
@@ -157,9 +158,19 @@ func (s *Store) captureUsage() usageState {
 }
 
 func (s *Store) restoreUsage(state usageState) {
-	s.startTime, s.activeNodes = state.StartTime, state.ActiveNodes
+	s.startTime, s.isOverwritten = state.StartTime, state.IsOverwritten || s.isOverwrittenFile(state)
+	if s.identityKeys = state.IdentityKeys; !slices.Contains(s.identityKeys, s.config.IdentityKey) {
+		s.identityKeys = append(s.identityKeys[max(0, len(s.identityKeys)+1-maxIdentityKeyCount):], s.config.IdentityKey)
+	}
 	s.wasShared.Store(state.WasShared)
 	for _, record := range state.Records {
-		s.usages[record.Key] = &usage{record.Day, record.Spent, record.Paid, record.CountedSize, record.IsUndecided, map[*Spending]uint64{}}
+		restored := &usage{
+			day: record.Day, spent: record.Spent, paid: record.Paid, isUndecided: record.IsUndecided, offers: record.Offers,
+			isRecounting: record.IsRecounting || record.CountedSize == nil, holds: map[*Spending]uint64{},
+		}
+		if record.CountedSize != nil {
+			restored.countedSize = *record.CountedSize
+		}
+		s.usages[record.Key] = restored
 	}
 }

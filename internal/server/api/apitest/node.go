@@ -130,7 +130,10 @@ func (l *Ledger) runNode(node *Node) {
 	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
 	node.Tokens, err = tokenstore.Open(tokenstore.Config{
 		FS: vfs.Default, Directory: node.tokensDirectory, RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
-		IdentityKey:   sha256.Sum256([]byte(node.tokensDirectory)),
+		IdentityKey: sha256.Sum256([]byte(node.tokensDirectory)),
+		CountRecentNodes: func(ledgerSize uint64, since time.Time) int {
+			return node.store.CountRecentNodes(l.network, member, ledgerSize, since)
+		},
 		ListPeers:     func() []protocol.PublicKey { return l.network.GetCurrentEpoch().ListIdentityKeys(member)[1:] },
 		IsCurrent:     func() bool { return !node.IsBehind.Load() },
 		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },
@@ -218,3 +221,6 @@ func (l *Ledger) SendTokens(from, to *Node) {
 		l.checkError(to.Tokens.ImportState(l.network.GetCurrentEpoch().ListIdentityKeys(to.index)[1], part))
 	}
 }
+
+// GetNetwork returns the network that the nodes share.
+func (l *Ledger) GetNetwork() *protocol.Network { return l.network }

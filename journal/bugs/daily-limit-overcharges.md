@@ -1,0 +1,18 @@
+# An offer that expired unused stayed charged
+
+**Found by** an independent tester (a model), testing the known caveats.
+
+**Symptom.** After an offer of 900 USD had expired, a token that had paid nothing could not pay 500 of its 1,000.
+
+**Cause.** Only an entry refunded a charge, and an unused offer has none.
+
+**Fix.** Each daily sum lists its open offers, in the same file. An exchange removes its offer, and the others are refunded once the count has reached a current checkpoint past their expiry.
+An offer without a credential is not listed, because the count does not see its exchange.
+
+**Rejected.** The outbox's record of offers can be lost or restored apart from the sum, which would refund an offer twice.
+
+**Cost.** A second write of the usage file for each counter leg of a token with a daily limit. At most 1,000 open offers are listed.
+
+**Left.** A request during which the node crashes, and a cancellation at another node, stay counted for the day. So do the payments behind a gap in the history (`daily-limit-refund-waits-for-gap`).
+
+**Test.** `TestOfferThatExpiresUnusedReturnsItsAmount`.
