@@ -12,11 +12,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/fairqueue"
 )
 
 // Limits of serving. A request beyond a queue limit is dropped and counted.
 const (
-	maxQueuedRequestCount = 1024
 	// maxPeerRequestCount covers a download, an inventory and the maxRemoteReadCount of a peer.
 	maxPeerRequestCount  = 2 + maxRemoteReadCount
 	servedBytesPerSecond = 64 << 20 // For all peers together.
@@ -40,10 +40,9 @@ type responseKey struct {
 
 // exchange is the state that the connections' goroutines share with the service.
 type exchange struct {
-	requests chan peerRequest
+	requests *fairqueue.Queue[peerRequest]
 
 	exchangeMutex sync.Mutex
-	requestCounts map[protocol.MemberIndex]int
 	waiters       map[responseKey]chan body
 }
 
@@ -68,14 +67,9 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 	if err != nil {
 		return err
 	}
-	s.exchangeMutex.Lock()
-	defer s.exchangeMutex.Unlock()
-	if s.requestCounts[from] == maxPeerRequestCount || len(s.requests) == maxQueuedRequestCount {
+	if !s.requests.AddRequest(from, peerRequest{from, request}) {
 		s.metrics.droppedRequests.Inc()
-		return nil
 	}
-	s.requestCounts[from]++
-	s.requests <- peerRequest{from, request}
 	return nil
 }
 
@@ -107,21 +101,14 @@ func fetchResponse[T body](ctx context.Context, s *Service, peer protocol.Member
 // RunServer responds to requests until ctx ends.
 func (s *Service) RunServer(ctx context.Context) error {
 	limiter := rate.NewLimiter(servedBytesPerSecond, 2*basePageSizeBytes<<maxSizeShift)
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case request := <-s.requests:
-			startTime := time.Now()
-			response := encodedBody(s.buildResponse(request.body).appendTo(nil))
-			s.exchangeMutex.Lock()
-			s.requestCounts[request.from]--
-			s.exchangeMutex.Unlock()
-			s.Send(protocol.NewEnvelope(request.from, &message{messageType: request.messageType + 1, id: request.id, body: response}))
-			s.metrics.servedBytes.Add(float64(len(response)))
-			sleepFor(ctx, max(min(time.Since(startTime), maxPauseDuration), limiter.ReserveN(time.Now(), min(len(response), limiter.Burst())).Delay()))
-		}
-	}
+	return s.requests.ServeRequests(ctx, func(request peerRequest) error {
+		startTime := time.Now()
+		response := encodedBody(s.buildResponse(request.body).appendTo(nil))
+		s.Send(protocol.NewEnvelope(request.from, &message{messageType: request.messageType + 1, id: request.id, body: response}))
+		s.metrics.servedBytes.Add(float64(len(response)))
+		sleepFor(ctx, max(min(time.Since(startTime), maxPauseDuration), limiter.ReserveN(time.Now(), min(len(response), limiter.Burst())).Delay()))
+		return nil
+	})
 }
 
 type encodedBody []byte

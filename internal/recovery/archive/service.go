@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/fairqueue"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
@@ -64,7 +65,7 @@ type Service struct {
 // NewService returns a service, which needs calls of Run and RunServer.
 func NewService(config Config) *Service {
 	s := &Service{Config: config, responseTimeout: responseTimeout, remoteReads: make(chan struct{}, maxRemoteReadCount), exchange: exchange{
-		requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{}, waiters: map[responseKey]chan body{},
+		requests: fairqueue.New[peerRequest](maxPeerRequestCount), waiters: map[responseKey]chan body{},
 	}}
 	s.mergeDepth = time.Duration(s.Network.Timing.MergeDepthMs) * time.Millisecond
 	s.tickInterval = min(time.Second, s.mergeDepth/16)

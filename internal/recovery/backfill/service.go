@@ -21,15 +21,15 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/fairqueue"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // Limits of serving. A request beyond a queue limit is dropped and counted.
 const (
-	maxPageSizeBytes      = 2 << 20
-	maxQueuedRequestCount = 128
-	maxPeerRequestCount   = 2
-	servedBytesPerSecond  = 16 << 20 // For all peers together.
+	maxPageSizeBytes     = 2 << 20
+	maxPeerRequestCount  = 2
+	servedBytesPerSecond = 16 << 20 // For all peers together.
 	// After a request, the server pauses for pauseRatio times its duration, up to maxPauseDuration.
 	pauseRatio       = 4
 	maxPauseDuration = time.Second
@@ -66,7 +66,7 @@ type peerResponse struct {
 // Service is a node's backfill.
 type Service struct {
 	Config
-	requests chan peerRequest
+	requests *fairqueue.Queue[peerRequest]
 
 	verifiedEntries, falseResponses, incompletePages, droppedRequests, servedBytes prometheus.Counter
 
@@ -85,8 +85,7 @@ type Service struct {
 	// auditPathSemaphore has capacity 1, so that with Run the node stays within the maxPeerRequestCount of its peers.
 	auditPathSemaphore chan struct{}
 
-	mutex         sync.Mutex
-	requestCounts map[protocol.MemberIndex]int
+	mutex sync.Mutex
 	// openRequests has the own requests in progress, by ID.
 	openRequests map[uint64]openRequest
 }
@@ -106,7 +105,7 @@ func NewService(config Config) *Service {
 		config.Archive = archive.OpenStore(archive.StoreConfig{FS: vfs.NewMem(), Directory: "/", FilteredRangesPath: "/filtered", Network: config.Network, State: config.State, Logger: config.Logger})
 	}
 	return &Service{
-		Config: config, requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
+		Config: config, requests: fairqueue.New[peerRequest](maxPeerRequestCount),
 		openRequests: map[uint64]openRequest{}, auditPathSemaphore: make(chan struct{}, 1), isAskedForUncounted: map[protocol.MemberIndex]bool{},
 		verifiedEntries: newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
 		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times the other holders did not confirm."),
@@ -128,14 +127,9 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 	if err != nil {
 		return err
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.requestCounts[from] == maxPeerRequestCount || len(s.requests) == maxQueuedRequestCount {
+	if !s.requests.AddRequest(from, peerRequest{from, request}) {
 		s.droppedRequests.Inc()
-		return nil
 	}
-	s.requestCounts[from]++
-	s.requests <- peerRequest{from, request}
 	return nil
 }
 
@@ -204,34 +198,27 @@ func (s *Service) listPeers() []protocol.MemberIndex {
 
 // RunServer responds to requests until ctx ends, or until it finds damage to the node's own storage.
 func (s *Service) RunServer(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case request := <-s.requests:
-			startTime := time.Now()
-			member := s.Network.GetPeerEpoch().GetOwner(request.from)
-			response, err := &Response{ID: request.ID}, error(nil)
-			if s.isPermitted(request) {
-				response, err = s.buildResponse(request.Request, member)
-			}
-			if errors.Is(err, statestore.ErrCorrupt) || errors.Is(err, syscall.EIO) {
-				return err
-			} else if err != nil { // A lack of descriptors, for example. The peer asks another source.
-				s.Logger.Error("a peer's backfill request is refused, because stored history cannot be read", "error", err)
-				response = &Response{ID: request.ID}
-			}
-			filterEntries(response.Page.Entries, member)
-			s.mutex.Lock()
-			s.requestCounts[request.from]--
-			s.mutex.Unlock()
-			sizeBytes := len(response.AppendTo(nil))
-			s.Send(protocol.NewEnvelope(request.from, response))
-			s.servedBytes.Add(float64(sizeBytes))
-			transmissionDuration := time.Duration(sizeBytes) * time.Second / servedBytesPerSecond
-			time.Sleep(min(max(pauseRatio*time.Since(startTime), transmissionDuration), maxPauseDuration))
+	return s.requests.ServeRequests(ctx, func(request peerRequest) error {
+		startTime := time.Now()
+		member := s.Network.GetPeerEpoch().GetOwner(request.from)
+		response, err := &Response{ID: request.ID}, error(nil)
+		if s.isPermitted(request) {
+			response, err = s.buildResponse(request.Request, member)
 		}
-	}
+		if errors.Is(err, statestore.ErrCorrupt) || errors.Is(err, syscall.EIO) {
+			return err
+		} else if err != nil { // A lack of descriptors, for example. The peer asks another source.
+			s.Logger.Error("a peer's backfill request is refused, because stored history cannot be read", "error", err)
+			response = &Response{ID: request.ID}
+		}
+		filterEntries(response.Page.Entries, member)
+		sizeBytes := len(response.AppendTo(nil))
+		s.Send(protocol.NewEnvelope(request.from, response))
+		s.servedBytes.Add(float64(sizeBytes))
+		transmissionDuration := time.Duration(sizeBytes) * time.Second / servedBytesPerSecond
+		time.Sleep(min(max(pauseRatio*time.Since(startTime), transmissionDuration), maxPauseDuration))
+		return nil
+	})
 }
 
 // isPermitted reports whether request is from a member, or asks only for the ledger before its sender's removal.

@@ -8,15 +8,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/fairqueue"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // Limits of serving. A request beyond a queue limit is dropped and counted.
 const (
-	servedBytesPerSecond  = 16 << 20 // For all peers together.
-	minResponseCostBytes  = 64 << 10
-	maxQueuedRequestCount = 128
-	maxPeerRequestCount   = 4
+	servedBytesPerSecond = 16 << 20 // For all peers together.
+	minResponseCostBytes = 64 << 10
+	maxPeerRequestCount  = 4
 	// offerLifetime is how long one signed offer serves every request.
 	offerLifetime = 200 * time.Millisecond
 )
@@ -34,11 +34,10 @@ type responseKey struct {
 
 // exchange is the state that the connections' goroutines share with the service.
 type exchange struct {
-	requests chan peerRequest
+	requests *fairqueue.Queue[peerRequest]
 
-	mutex         sync.Mutex
-	requestCounts map[protocol.MemberIndex]int
-	waiters       map[responseKey]chan protocol.Message
+	mutex   sync.Mutex
+	waiters map[responseKey]chan protocol.Message
 	// offers has an element for each peer that was asked, which is nil until it responds.
 	offers      map[protocol.MemberIndex]*Offer
 	ownOffer    *Offer
@@ -67,12 +66,9 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 	case *TransitionResponse:
 		s.deliverResponseLocked(responseKey{from: from}, message)
 	default:
-		if s.requestCounts[from] == maxPeerRequestCount || len(s.requests) == maxQueuedRequestCount {
+		if !s.requests.AddRequest(from, peerRequest{from, message}) {
 			s.metrics.droppedRequests.Inc()
-			return nil
 		}
-		s.requestCounts[from]++
-		s.requests <- peerRequest{from, message}
 	}
 	return nil
 }
@@ -117,20 +113,13 @@ func (s *Service) getOwnOffer() *Offer {
 // RunServer responds to requests for chunks and transitions until ctx ends.
 func (s *Service) RunServer(ctx context.Context) error {
 	limiter := rate.NewLimiter(servedBytesPerSecond, 2*targetChunkSizeBytes)
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case request := <-s.requests:
-			response, sizeBytes := s.buildResponse(request)
-			s.mutex.Lock()
-			s.requestCounts[request.from]--
-			s.mutex.Unlock()
-			s.Send(protocol.NewEnvelope(request.from, response))
-			s.metrics.servedBytes.Add(float64(sizeBytes))
-			sleepFor(ctx, limiter.ReserveN(time.Now(), min(max(sizeBytes, minResponseCostBytes), limiter.Burst())).Delay())
-		}
-	}
+	return s.requests.ServeRequests(ctx, func(request peerRequest) error {
+		response, sizeBytes := s.buildResponse(request)
+		s.Send(protocol.NewEnvelope(request.from, response))
+		s.metrics.servedBytes.Add(float64(sizeBytes))
+		sleepFor(ctx, limiter.ReserveN(time.Now(), min(max(sizeBytes, minResponseCostBytes), limiter.Burst())).Delay())
+		return nil
+	})
 }
 
 func (s *Service) buildResponse(request peerRequest) (_ protocol.Message, sizeBytes int) {

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/fairqueue"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -100,8 +101,8 @@ type Service struct {
 func Open(config Config) (*Service, error) {
 	directory, head := config.Directory, config.State.GetHead()
 	s := &Service{Config: config, epochs: epochChain{network: protocol.NewNetwork(config.Network.Genesis)}, exchange: exchange{
-		requests: make(chan peerRequest, maxQueuedRequestCount), requestCounts: map[protocol.MemberIndex]int{},
-		waiters: map[responseKey]chan protocol.Message{}, offers: map[protocol.MemberIndex]*Offer{},
+		requests: fairqueue.New[peerRequest](maxPeerRequestCount),
+		waiters:  map[responseKey]chan protocol.Message{}, offers: map[protocol.MemberIndex]*Offer{},
 	}}
 	if err := durablefile.CreateDirectory(directory.FS, directory.getPath(chunkDirectoryName)); err != nil {
 		return nil, err
