@@ -120,9 +120,6 @@ func (s *Service) scrubChunk(directory *chunkDirectory, position uint64) (next u
 	return next
 }
 
-// CountChunkEntries returns the number of entries in the node's files of whole entries.
-func (s *Service) CountChunkEntries() uint64 { return s.chunks.getHeldRanges().CountPositions() }
-
 // IsKeeper reports whether the node's member must hold the entry at position.
 func (s *Service) IsKeeper(position uint64) bool {
 	return slices.Contains(s.getAssignment().getKeepers(position/s.Network.Timing.GetSegmentEntryCount()), s.Self)

@@ -7,8 +7,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/diskmonitor"
 )
 
-// minReservedArchiveEntryCount entries take up to about diskmonitor.MinReserveSizeBytes.
-const minReservedArchiveEntryCount = 1 << 12
+// From minReservedEntryCount entries on, a node may have files of the archive that are worth deleting.
+const minReservedEntryCount = 1 << 12
 
 // openDiskMonitor releases the reserve of a full disk for the pruning in openSnapshots.
 func (n *node) openDiskMonitor() error {
@@ -28,7 +28,7 @@ func (n *node) getReserveSizeBytes() int64 {
 	switch {
 	case n.blocks.HasSealedSegment():
 		return diskmonitor.ReserveSizeBytes
-	case n.archive.CountChunkEntries() >= minReservedArchiveEntryCount:
+	case n.state.GetHead().Checkpoint.LedgerSize >= minReservedEntryCount:
 		return diskmonitor.MinReserveSizeBytes
 	}
 	return 0

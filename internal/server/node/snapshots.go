@@ -71,13 +71,13 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	if n.disk.IsSpaceCritical() {
 		err = errors.Join(n.archive.DeleteSurplus(), n.snapshots.PruneBeforeCommits(n.disk.IsSpaceCritical, n.checkIsRunning))
 	}
-	reserveSizeBytes := n.getReserveSizeBytes()
+	reserveSizeBytes := n.disk.LimitReserveSize(n.getReserveSizeBytes())
 	if errors.Is(err, context.Canceled) {
 		err = nil // Every component stops as soon as it runs.
 	} else if errors.Is(err, diskmonitor.ErrOnlyReserveLeft) {
 		n.Logger.Warn("pruning stopped at entries that this node must keep, or that their keepers have not confirmed: enlarge the disk", "error", err)
-		if err = nil; n.isKeeperOfOldestEntry() { // No later start can delete them either, so the reserve serves better to keep the node running.
-			reserveSizeBytes = min(reserveSizeBytes, diskmonitor.MinReserveSizeBytes)
+		if err = nil; !n.isKeeperOfOldestEntry() { // A later start can delete them, and needs the whole reserve for that.
+			reserveSizeBytes = n.getReserveSizeBytes()
 		}
 	}
 	return errors.Join(err, n.disk.RestoreReserve(reserveSizeBytes))

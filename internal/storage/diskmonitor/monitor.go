@@ -101,6 +101,14 @@ func (m *Monitor) CheckSpaceBeyondReserve() error {
 	return err
 }
 
+// LimitReserveSize returns at most MinReserveSizeBytes if a reserve of neededBytes would leave the node no space to run.
+func (m *Monitor) LimitReserveSize(neededBytes int64) int64 {
+	if usage, err := m.FS.GetDiskUsage(m.Directory); err == nil && usage.AvailBytes < uint64(neededBytes)+2*MinReserveSizeBytes {
+		return min(neededBytes, MinReserveSizeBytes)
+	}
+	return neededBytes
+}
+
 // selectReserveSize returns as much of neededBytes as the disk can spare.
 func (m *Monitor) selectReserveSize(neededBytes int64) int64 {
 	if !m.IsSpaceCritical() {

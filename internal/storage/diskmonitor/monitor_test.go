@@ -93,7 +93,7 @@ func TestNearlyFullDiskHasTheMinimumReserve(t *testing.T) {
 		}
 	}
 	requireMinimum(monitor.Run(ctx, nil, func() int64 { return ReserveSizeBytes }))
-	requireMinimum(errors.Join(monitor.ReleaseReserve(), monitor.RestoreReserve(MinReserveSizeBytes)))
+	requireMinimum(errors.Join(monitor.ReleaseReserve(), monitor.RestoreReserve(monitor.LimitReserveSize(ReserveSizeBytes))))
 	if err := monitor.CheckSpaceBeyondReserve(); !errors.Is(err, ErrOnlyReserveLeft) {
 		t.Fatalf("expected ErrOnlyReserveLeft for a copy into a reduced reserve, actual %v", err)
 	}
