@@ -104,6 +104,8 @@ func (e *paymentsExporter) addTransfers(ctx context.Context, entries []ledger.En
 		}
 		if transfer.Type != protocol.KindTransfer.String() {
 			continue
+		} else if isPaid := entry.Operation.Kind == protocol.KindTransfer && entry.Outcome == protocol.OutcomeApplied; isPaid && transfer.Status != client.StatusFinal {
+			return fmt.Errorf("transfer %s is paid at position %d, but the node reports it as %s: wait until the node has the closing's entries", ids[index], entry.Position, transfer.Status)
 		} else if transfer.MemoDigest != "" {
 			return fmt.Errorf("the token lacks the scope %q", client.ScopeReadMemos)
 		}
