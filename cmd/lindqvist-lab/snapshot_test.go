@@ -174,8 +174,12 @@ func TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer(t *testing.T) {
 	// The node loses its disk, and must not pay a repeated request again.
 	devnettest.RequireNoError(t, errors.Join(cluster.KillNode(3), os.RemoveAll(cluster.Nodes[3].DataDirectory)))
 	requireExplicitGap(t, cluster.Nodes[3], startWithLastingGap(t, cluster))
-	_, err = joiner.SubmitTransfer(t.Context(), earlyRequest, client.Options{Wait: true})
-	if problem := requireGone(t, "a repeated transfer", err); problem.IsRetryable || problem.Position == nil || *problem.Position != *early.Position {
+	repeated, err := joiner.SubmitTransfer(t.Context(), earlyRequest, client.Options{Wait: true})
+	if err == nil { // A peer has already proven the payment.
+		if repeated.Status != client.StatusFinal || *repeated.Position != *early.Position {
+			t.Fatalf("the repeated transfer is %+v, expected it final at position %d", repeated, *early.Position)
+		}
+	} else if problem := requireGone(t, "a repeated transfer", err); problem.IsRetryable || problem.Position == nil || *problem.Position != *early.Position {
 		t.Fatalf("problem %+v, expected the position %d", problem, *early.Position)
 	}
 
