@@ -1,0 +1,13 @@
+# A keeper claimed a file that it could not open, and exited
+
+Found by an independent tester (a model), testing the packaged services. The reproducer is `unreadable-archive-file-stops-keeper`.
+
+**Symptom.** After root had copied a file back, its pages got 500, and a peer's backfill ended the node.
+
+**Cause.** A denied permission did not count as damage, and the backfill server ended the node on any error.
+
+**Fix.** Such a file is renamed and fetched again, like a damaged one. The backfill server ends the node only for corruption or an I/O error, and otherwise responds as for a missing entry.
+
+**Cost.** If the file was the last copy, its owner must be corrected and its suffix `.damaged` removed.
+
+**Tests.** `TestUnreadableFileIsFetchedAgain`.
