@@ -355,3 +355,23 @@ func TestNewHoldersCompleteEntriesThatTheKeepersMissed(t *testing.T) {
 		c.requireShares(c.nodes[:]...)
 	})
 }
+
+func TestChunkBeyondTheLedgerIsComparedAgainOnceTheLedgerGrows(t *testing.T) {
+	var abandoned *vfs.MemFS
+	runClusterTest(t, false, 0, func(_ *testing.T, c *testCluster) {
+		c.setSpaceCritical(true)
+		c.commitBlocks(1)
+		c.commitBlock(c.chain.SignBatch(protocoltest.NewTransfer(1<<20, 0, 1, 999, 0)))
+		c.setSpaceCritical(false)
+		waitForQuiescence()
+		c.nodes[7].stop()
+		abandoned = c.nodes[7].memory
+	})
+	runClusterTest(t, false, 1, func(t *testing.T, c *testCluster) {
+		node := c.nodes[7]
+		c.copyAbandonedArchive(node, abandoned)
+		c.requireWholeEntries(node, c.getLedgerRange())
+		c.commitBlocks(1)
+		c.requireExport(node)
+	})
+}

@@ -52,7 +52,7 @@ func (s *Store) verifyChunk(directory *chunkDirectory, position uint64) error {
 		actual, err := s.readChunkFrontier(found, positions.End)
 		if err == nil && !slices.Equal(actual, expected) {
 			err = fmt.Errorf("%w: the entries of %s up to position %d are not those of this ledger", durablefile.ErrCorrupt, found.path, positions.End-1)
-		} else if err == nil {
+		} else if err == nil && positions.End == found.End { // A chunk that reaches beyond the ledger is compared at each use.
 			directory.markVerified(positions)
 		}
 		return err
