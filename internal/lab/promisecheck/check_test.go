@@ -168,8 +168,13 @@ var plantedFaults = map[string]map[string]func(*record){
 		"wrong rejection": func(r *record) { r.openingBalances[r.ledger[0].debit] = 120 },
 	},
 	"tentative": {
-		"no reversal":           func(r *record) { deleteEvent(r, 0, 1) },
-		"unannounced reversal":  func(r *record) { deleteEvent(r, 0, 0) },
+		"no reversal":          func(r *record) { deleteEvent(r, 0, 1) },
+		"unannounced reversal": func(r *record) { deleteEvent(r, 0, 0) },
+		"overtaken by an expiry": func(r *record) {
+			events := r.streams[0].events
+			r.streams[0].events = slices.Insert(events, 1, event{events[0].origin, client.EventExpiry, events[4].state})
+			r.streams[0].events[1].position = 0
+		},
 		"announced twice":       func(r *record) { r.streams[0].events[1].kind = client.EventTentative },
 		"pending with position": func(r *record) { r.responses[paidResponse].state.status = client.StatusPending },
 	},
