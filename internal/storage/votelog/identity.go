@@ -7,13 +7,15 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
 )
 
-// identityFileName is in the log's directory, and holds its logIdentity. A log of release 0.4.0 or earlier has none.
+// identityFileName is in the log's directory, and holds its logIdentity and its own file ID. A log of release 0.4.0 or earlier has none.
 const identityFileName = "identity"
 
 // logIdentity distinguishes a log from every other log of its signer.
@@ -26,9 +28,13 @@ type logIdentity struct {
 }
 
 func (l *Log) readIdentity() (err error) {
-	l.identity, err = durablefile.DecodeFile(l.fs, l.fs.PathJoin(l.directory, identityFileName), func(reader *codec.Reader) logIdentity {
-		return logIdentity{protocol.ReadHash(reader), reader.ReadBool("pending flag"),
+	path := l.fs.PathJoin(l.directory, identityFileName)
+	l.identity, err = durablefile.DecodeFile(l.fs, path, func(reader *codec.Reader) logIdentity {
+		identity := logIdentity{protocol.ReadHash(reader), reader.ReadBool("pending flag"),
 			logPosition{protocol.ReadHash(reader), recordlog.ReadLocation(reader), protocol.ReadHash(reader)}}
+		// The first vote replaces the file, so a pending identity in a file with another ID may precede that vote.
+		l.isUnconfirmed = !durablefile.HasFileID(path, readFileID(reader)) && identity.isPending
+		return identity
 	})
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
@@ -39,8 +45,12 @@ func (l *Log) readIdentity() (err error) {
 func (l *Log) writeIdentity(identity logIdentity) error {
 	initial := identity.initialWatermark
 	payload := initial.genesisHash.AppendTo(codec.AppendBool(identity.id.AppendTo(nil), identity.isPending))
+	payload = initial.logID.AppendTo(initial.location.AppendTo(payload))
 	l.identity = identity
-	return durablefile.ReplaceFrame(l.fs, l.fs.PathJoin(l.directory, identityFileName), initial.logID.AppendTo(initial.location.AppendTo(payload)))
+	path := l.fs.PathJoin(l.directory, identityFileName)
+	return durablefile.Replace(l.fs, path, func(file vfs.File) error {
+		return durablefile.WriteFrame(file, codec.AppendBytes(payload, []byte(durablefile.GetFileID(path+durablefile.TemporarySuffix))))
+	})
 }
 
 func (l *Log) hasIdentity() bool { return l.identity.id != protocol.Hash{} }
@@ -75,7 +85,7 @@ func (l *Log) compareWithWatermark(contents Contents) error {
 	if err != nil {
 		return err
 	}
-	l.isUnconfirmed = stored.isUnreliable
+	l.isUnconfirmed = l.isUnconfirmed || stored.isUnreliable
 	switch {
 	case l.identity.isPending && l.identity.initialWatermark == stored.logPosition:
 	case !stored.isForThisLedger && l.hasIdentity():

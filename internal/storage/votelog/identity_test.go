@@ -226,6 +226,17 @@ func TestImageFromBeforeTheFirstStartIsLost(t *testing.T) {
 	require.Equal(t, verdictLost, s.runNode())
 }
 
+func TestCopyFromBeforeTheFirstVoteIsFlaggedWithoutAWatermark(t *testing.T) {
+	s := newTestSigner(t)
+	require.Equal(t, verdictLatest, s.runNode(), "a start without a vote")
+	restoreFiles := s.captureFiles("data")
+	s.runNode(voteRecord)
+	restoreFiles()
+	s.removeFile(s.watermarkPath)
+	require.Equal(t, verdictCopy, s.runNode())
+	require.Equal(t, verdictLatest, s.runNode(), "the next start")
+}
+
 func TestLogTakesNoVoteBeforeTheWatermarkNamesIt(t *testing.T) {
 	s := newTestSigner(t)
 	log, contents, err := OpenWithWatermark(vfs.Default, s.logDirectory, s.newWatermark())

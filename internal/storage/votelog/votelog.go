@@ -38,7 +38,7 @@ type Log struct {
 	isDirty     bool
 	replacement recordlog.Location // The last replacing entry, until the older ones are deleted.
 	identity    logIdentity
-	// ownsWatermark is set while each Sync advances the watermark. isUnconfirmed is a result of compareWithWatermark.
+	// ownsWatermark is set while each Sync advances the watermark. isUnconfirmed is a result of readIdentity and compareWithWatermark.
 	ownsWatermark, isUnconfirmed bool
 }
 
