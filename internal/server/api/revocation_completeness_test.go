@@ -47,7 +47,7 @@ func runInBackground(call func() error, step func()) error {
 
 func TestRevocationAfterARestoredTokensDirectoryEndsTheForgottenToken(t *testing.T) {
 	t.Parallel()
-	for name, olderScopes := range map[string][]client.Scope{"an older token": clerkRequest.Scopes, "an older reader": {client.ScopeRead}, "no older token": nil} {
+	for name, olderScopes := range map[string][]client.Scope{"an older token": {client.ScopeSubmit}, "an older reader": {client.ScopeRead}, "no older token": nil} {
 		t.Run(name, func(t *testing.T) {
 			ledger, ctx, copyDirectory := apitest.NewLedger(t, 2), t.Context(), t.TempDir()
 			node := ledger.AddRestartableNode()
@@ -245,4 +245,69 @@ func TestNodeThatIsBehindTheActivationRevokesWithAFence(t *testing.T) {
 	ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
 	entries := must(secondary.Client.ReadLedger(t.Context(), client.LedgerQuery{})).Entries
 	require.True(t, slices.ContainsFunc(entries, func(entry client.Entry) bool { return entry.Type == "fence" }), "result %v", <-result)
+}
+
+func TestRevocationOfAnApproverNamesTheCounterLegOfAChangedApproval(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"a late decline", "a restored tokens directory"} {
+		t.Run(change, func(t *testing.T) {
+			ledger, ctx, offer, copyDirectory := apitest.NewLedger(t, 1), t.Context(), newOffer(""), t.TempDir()
+			node := ledger.AddRestartableNode()
+			ledger.StartFinalizing()
+			payer := connectWithToken(t, node, payerRequest).Client
+			sign := func() error { return getError(payer.SignCounterLeg(ctx, offer)) }
+			id := approveWithToken(t, node, connectWithToken(t, node, approverRequest).Client, sign)
+			require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(node.GetTokensDirectory())))
+			require.NoError(t, sign())
+			if change == "a late decline" {
+				assertCode(t, client.CodeApprovalUsed, getError(node.Client.DecideApproval(ctx, id, client.ApprovalDeclined)))
+			}
+			restartNode(ledger, node, func() {
+				if change == "a restored tokens directory" {
+					require.NoError(t, os.RemoveAll(node.GetTokensDirectory()))
+					require.NoError(t, os.CopyFS(node.GetTokensDirectory(), os.DirFS(copyDirectory)))
+				}
+			})
+			require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "treasurer")), offer.ID)
+			must(node.Client.RevokeToken(ctx, "payer"))
+			require.NoError(t, getError(node.Client.RevokeToken(ctx, "treasurer")))
+		})
+	}
+}
+
+func TestRevocationOfAnApproverSucceedsAfterTheDeclineThatItAdvises(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	ledger, ctx, transfer := apitest.NewLedgerWithSecondary(t), t.Context(), newTransfer("2")
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0]
+	payer := connectWithToken(t, node, payerRequest).Client
+	id := approveWithToken(t, node, connectWithToken(t, node, approverRequest).Client, func() error { return getError(payer.SubmitTransfer(ctx, transfer, wait)) })
+	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "treasurer")), "unless you decline approval "+id)
+	must(node.Client.DecideApproval(ctx, id, client.ApprovalDeclined))
+	require.NoError(t, getError(node.Client.RevokeToken(ctx, "treasurer")))
+}
+
+func TestRevocationFailsWhileAForgottenDescendantCanPay(t *testing.T) {
+	t.Parallel()
+	ledger, ctx, copyDirectory := apitest.NewLedger(t, 1), t.Context(), t.TempDir()
+	node := ledger.AddRestartableNode()
+	creator := connectWithToken(t, node, clerkRequest)
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(node.GetTokensDirectory())))
+	signOffer(t, connectWithToken(t, creator, client.TokenRequest{Name: "child", Scopes: clerkRequest.Scopes}).Client)
+	restartNode(ledger, node, func() {
+		require.NoError(t, os.RemoveAll(node.GetTokensDirectory()))
+		require.NoError(t, os.CopyFS(node.GetTokensDirectory(), os.DirFS(copyDirectory)))
+	})
+	revokeToken := func(name string) error {
+		result := make(chan error, 1)
+		go func() { result <- getError(node.Client.RevokeToken(ctx, name)) }()
+		ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+		return <-result
+	}
+	require.ErrorContains(t, revokeToken("clerk"), "restored tokens directory")
+	connectWithToken(t, node, client.TokenRequest{Name: "later", Scopes: clerkRequest.Scopes})
+	require.NoError(t, revokeToken("later"), "the directory has every token that it created")
+	ledger.AdvanceTime(time.Hour + 2*protocol.MaxFinalityLag)
+	require.NoError(t, revokeToken("clerk"), "the counter leg has expired")
 }

@@ -26,6 +26,7 @@ func (s *submissionService) endRemainders(ctx context.Context, name string) erro
 	if err != nil {
 		return err
 	}
+	remainders = append(remainders, s.describeForgottenDescendants(tokens)...)
 	credentials := []protocol.Credential{protocol.NewCredential(name, protocol.MaxPosition)}
 	for _, token := range tokens {
 		credentials = append(credentials, token.GetCredential())
@@ -36,6 +37,19 @@ func (s *submissionService) endRemainders(ctx context.Context, name string) erro
 	}
 	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "token %q is revoked, but these can still pay: %s; then repeat the request",
 		name, strings.Join(remainders[:min(len(remainders), maxListedRemainderCount)], "; "))
+}
+
+// describeForgottenDescendants returns one description while a token can pay that one of tokens has created, and that the node
+// cannot fence because it lacks its name.
+func (s *submissionService) describeForgottenDescendants(tokens []*tokenstore.Token) []string {
+	startTime, mayLack := s.Tokens.MayLackDescendants(tokens)
+	head, maxExpiryMs := s.Store.GetHead(), startTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs
+	if !mayLack || s.Network.GetSlotTimeMs(head.Checkpoint.Slot) > maxExpiryMs || head.Governance.GetMemberTimes(s.Self).CutoffAtMs > startTime.UnixMilli() ||
+		!head.Configuration.IsActive(s.Self) || head.Configuration.GetMemberKeys(s.Self).Payment == (protocol.PublicKey{}) {
+		return nil
+	}
+	return []string{fmt.Sprintf("any token that it created and that the restored tokens directory lacks, until %s or the revocation of the payment key",
+		time.UnixMilli(maxExpiryMs).UTC().Format(time.RFC3339Nano))}
 }
 
 // describeOpenReservations describes up to maxListedRemainderCount reserved transfers that a fence of one of credentials selects.
@@ -95,7 +109,7 @@ func (s *submissionService) endApprovedPayment(ctx context.Context, approval tok
 	}
 	payment, head, requester := state.Operation, s.Store.GetHead(), s.Tokens.FindRequester(approval)
 	switch {
-	case !approval.IsUsed && !isSent && isUseKnown:
+	case !approval.IsUsed && !isSent && isUseKnown && (!s.isOffer(payment) || !s.mayHaveUnrecordedUse(approval, payment)):
 		return "", nil
 	case head.Records.IsReserved(payment.GetKey()):
 		return fmt.Sprintf("the reserved transfer %s that it approved, unless %s refuses it", payment.ID, s.getMemberName(payment.Creditor)), nil
@@ -105,7 +119,7 @@ func (s *submissionService) endApprovedPayment(ctx context.Context, approval tok
 		return "", nil
 	case s.isOffer(payment):
 		return fmt.Sprintf("the counter leg of exchange %s that it approved, unless you revoke token %q", payment.ID, approval.RequestedBy), nil
-	case !approval.IsUsed && !isSent:
+	case !approval.IsUsed && !isSent && approval.Decision != tokenstore.Declined:
 		return fmt.Sprintf("payment %s, which another node may have sent, unless you decline approval %s", payment.ID, approval.ID), nil
 	}
 	if _, isFinal := s.publishDecline(ctx, approval.ID, payment); !isFinal || s.Store.GetHead().Records.IsReserved(payment.GetKey()) {

@@ -131,6 +131,9 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 			merged = known
 		}
 	}
+	if merged.Decision == Declined { // A decline does not end a counter leg that was signed under the approval.
+		merged.ApproverHash = cmp.Or(known.ApproverHash, approval.ApproverHash)
+	}
 	merged.IsUsed, merged.decliningPeers = known.IsUsed || approval.IsUsed, known.decliningPeers
 	merged.IsUntracked = known.IsUntracked || approval.IsUntracked || approval.TokenHash == protocol.Hash{}
 	for _, peer := range approval.decliningPeers {

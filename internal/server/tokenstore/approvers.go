@@ -32,10 +32,10 @@ func (s *Store) withdrawRevokedDecision(approval Approval) Approval {
 	return approval
 }
 
-// ListApprovalsBy returns the approvals that one of approvers has given, and that no other token has decided since.
+// ListApprovalsBy returns the approvals that one of approvers has given, and that no other token has renewed since.
 func (s *Store) ListApprovalsBy(approvers []*Token) []Approval {
 	return slices.DeleteFunc(s.ListApprovals(), func(approval Approval) bool {
-		return approval.Decision == Declined || !slices.ContainsFunc(approvers, func(token *Token) bool { return token.Hash == approval.ApproverHash })
+		return !slices.ContainsFunc(approvers, func(token *Token) bool { return token.Hash == approval.ApproverHash })
 	})
 }
 

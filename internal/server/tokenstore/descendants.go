@@ -1,9 +1,11 @@
 package tokenstore
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -68,6 +70,19 @@ func findHolderOfName(namesakes []*Token, instant time.Time) (hash protocol.Hash
 		}
 	}
 	return hash
+}
+
+// MayLackDescendants reports whether one of tokens can have created a token that pays or approves before startTime, at which
+// this store was restored or began. Another node of the member has every such token, and sends it.
+func (s *Store) MayLackDescendants(tokens []*Token) (startTime time.Time, mayLack bool) {
+	s.ConfirmTime()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	startTime = cmp.Or(s.startTime, s.config.GetTime())
+	hasHeardPeer := len(s.importTimes) > 0 && len(s.deferred) == 0
+	return startTime, !hasHeardPeer && slices.ContainsFunc(tokens, func(token *Token) bool {
+		return token.CreatedAt.Before(startTime) && token.HasScope(client.ScopeOperate) && (token.HasScope(client.ScopeSubmit) || token.HasScope(client.ScopeApprove))
+	})
 }
 
 // findCreator returns the named token that created t, or nil.

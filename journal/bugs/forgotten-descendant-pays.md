@@ -1,0 +1,17 @@
+# A revocation missed a descendant that a restored tokens directory lacked
+
+**Found by** an independent tester (a model), testing the fixes of revocations.
+
+**Symptom.** A stolen token created another, which obtained a counter leg of 900,000 EUR. An older tokens directory was put back. The revocation of the stolen token succeeded, and the exchange became final.
+
+**Cause.** A fence selects a name, and the node no longer had the descendant's. [The fix for a forgotten token](older-tokens-directory-weakens-fence.md) covered only the revoked name.
+
+**Fix.** The revocation gets 503 and names this remainder if the token can grant `submit` or `approve`, predates the restore, and no other node has sent its tokens. That ends `max_lifetime_ms` after the restore, or with a revocation of the payment key.
+
+**Cost.** The same applies after a planned move of the tokens directory. The token itself is revoked and fenced at once.
+
+**Open.** A reserved transfer of the forgotten token can outlast that time. A restore that overwrites the files in the existing directory does not reset the store's start time.
+
+**Rule for version 5.** A credential also states the name hashes of the token's ancestors, and a fence of any of them ends it.
+
+**Test.** `TestRevocationFailsWhileAForgottenDescendantCanPay`. The older token of `TestRevocationAfterARestoredTokensDirectoryEndsTheForgottenToken` no longer has `operate`, since its revocation must succeed there.
