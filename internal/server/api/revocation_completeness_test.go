@@ -311,3 +311,22 @@ func TestRevocationFailsWhileAForgottenDescendantCanPay(t *testing.T) {
 	ledger.AdvanceTime(time.Hour + 2*protocol.MaxFinalityLag)
 	require.NoError(t, revokeToken("clerk"), "the counter leg has expired")
 }
+
+func TestRevocationOfAnApproverWaitsForTheApprovalsOfANodeThatIsBehind(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	ledger, ctx, transfer := apitest.NewLedgerWithSecondary(t), t.Context(), newTransfer("2")
+	ledger.StartFinalizing()
+	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
+	payer := connectWithToken(t, primary, payerRequest).Client
+	id := approveWithToken(t, primary, connectWithToken(t, primary, approverRequest).Client, func() error { return getError(payer.SubmitTransfer(ctx, transfer, wait)) })
+	ledger.SendTokens(primary, secondary)
+	revokeToken := func() error { return getError(primary.Client.RevokeToken(ctx, "treasurer")) }
+	secondaryKey := ledger.GetNetwork().GetCurrentEpoch().ListIdentityKeys(0)[1]
+	require.ErrorContains(t, runInBackground(revokeToken, func() {
+		for _, part := range must(secondary.Tokens.ExportStateWhileBehind()) {
+			require.NoError(t, primary.Tokens.ImportState(secondaryKey, part))
+		}
+	}), id)
+	require.NoError(t, runInBackground(revokeToken, func() { ledger.SendTokens(secondary, primary) }))
+}

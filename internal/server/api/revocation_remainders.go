@@ -86,12 +86,12 @@ func (s *submissionService) endApprovedPayments(ctx context.Context, approvers [
 		return nil, nil
 	}
 	startTime := s.Tokens.GetTime()
-	isUseKnown := len(s.Tokens.ListApprovalsBy(approvers)) == 0 ||
-		waitUntil(ctx, revocationTimeout, func() bool { return s.Tokens.HasHeardEveryPeerSince(startTime) })
+	isUseUnknown := func(approval tokenstore.Approval) bool { return !s.Tokens.IsUseKnown(approval, startTime) }
+	waitUntil(ctx, revocationTimeout, func() bool { return !slices.ContainsFunc(s.Tokens.ListApprovalsBy(approvers), isUseUnknown) })
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
 	for _, approval := range s.Tokens.ListApprovalsBy(approvers) {
-		description, err := s.endApprovedPayment(ctx, approval, isUseKnown)
+		description, err := s.endApprovedPayment(ctx, approval, !isUseUnknown(approval))
 		if err != nil {
 			return nil, err
 		} else if description != "" {

@@ -53,6 +53,8 @@ type Approval struct {
 	IsUntracked bool `json:",omitzero"`
 	// decliningPeers are the other nodes that have sent the approval as declined since this node started.
 	decliningPeers []protocol.PublicKey
+	// reportTimes is when each of the other nodes has last sent the approval. Copies share the map, so a change replaces it.
+	reportTimes map[protocol.PublicKey]time.Time
 }
 
 // getRequestTime returns the ledger time of the requesting node at the first request.
@@ -134,7 +136,7 @@ func (s *Store) mergeApprovalLocked(approval Approval) {
 	if merged.Decision == Declined { // A decline does not end a counter leg that was signed under the approval.
 		merged.ApproverHash = cmp.Or(known.ApproverHash, approval.ApproverHash)
 	}
-	merged.IsUsed, merged.decliningPeers = known.IsUsed || approval.IsUsed, known.decliningPeers
+	merged.IsUsed, merged.decliningPeers, merged.reportTimes = known.IsUsed || approval.IsUsed, known.decliningPeers, known.reportTimes
 	merged.IsUntracked = known.IsUntracked || approval.IsUntracked || approval.TokenHash == protocol.Hash{}
 	for _, peer := range approval.decliningPeers {
 		if !slices.Contains(merged.decliningPeers, peer) {

@@ -2,6 +2,7 @@ package tokenstore
 
 import (
 	"crypto/hmac"
+	"maps"
 	"slices"
 	"time"
 
@@ -35,11 +36,22 @@ func (s *Store) HasHeardEveryPeer(maxAge time.Duration) bool {
 	return s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return now.Sub(s.importTimes[peer]) <= maxAge })
 }
 
-// HasHeardEveryPeerSince reports whether each of the member's other nodes has sent tokens after instant, a result of Config.GetTime.
-func (s *Store) HasHeardEveryPeerSince(instant time.Time) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return s.importTimes[peer].After(instant) })
+// IsUseKnown reports whether approval is used, or each of the member's other nodes has sent it after instant, a result of
+// Config.GetTime. Their tokens prove nothing, because a node that is behind sends those without its approvals.
+func (s *Store) IsUseKnown(approval Approval, instant time.Time) bool {
+	return approval.IsUsed || s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return approval.reportTimes[peer].After(instant) })
+}
+
+// recordReportsLocked must follow the merge of approvals.
+func (s *Store) recordReportsLocked(sender protocol.PublicKey, approvals []Approval) {
+	for _, received := range approvals {
+		if approval, isKnown := s.approvals[received.ID]; isKnown {
+			reportTimes := map[protocol.PublicKey]time.Time{}
+			maps.Copy(reportTimes, approval.reportTimes)
+			reportTimes[sender], approval.reportTimes = s.config.GetTime(), reportTimes
+			s.approvals[received.ID] = approval
+		}
+	}
 }
 
 // GetTime returns the node's time.

@@ -139,6 +139,7 @@ func (s *Store) importPart(sender protocol.PublicKey, part sharedState) error {
 	s.mutex.Lock()
 	s.importTimes[sender] = s.config.GetTime()
 	s.recordHolderLocked(sender, part.Tokens)
+	s.recordReportsLocked(sender, part.Approvals)
 	s.mutex.Unlock()
 	if len(part.Tokens) == 0 {
 		return nil
