@@ -330,3 +330,15 @@ func TestRevocationOfAnApproverWaitsForTheApprovalsOfANodeThatIsBehind(t *testin
 	}), id)
 	require.NoError(t, runInBackground(revokeToken, func() { ledger.SendTokens(secondary, primary) }))
 }
+
+func TestRestartedNodeOfARemovedMemberRevokes(t *testing.T) {
+	t.Parallel()
+	s := newRemovalScenario(t)
+	operator := connectWithToken(t, s.creditor, client.TokenRequest{Name: "operator", Scopes: []client.Scope{client.ScopeOperate}}).Client
+	connectWithToken(t, s.creditor, client.TokenRequest{Name: "reader", Scopes: []client.Scope{client.ScopeRead}})
+	s.removeCreditor()
+	s.creditor.HasRestarted.Store(true)
+	s.creditor.SetState(client.NodeStalled)
+	require.NoError(t, getError(operator.RevokeToken(t.Context(), "reader")))
+	require.NoError(t, getError(s.creditor.Client.RevokeToken(t.Context(), "operator")))
+}

@@ -11,9 +11,10 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// isOnlyNode reports whether the member has no other node. A node that is syncing or has not caught up cannot know that.
+// isOnlyNode reports whether the member has no other node. A node that is syncing or has not caught up cannot know that,
+// unless its ledger ends with the member's removal.
 func (s *revocationService) isOnlyNode() bool {
-	return !s.Tokens.IsShared() && s.Node.HasCaughtUp() && s.Node.GetStatus().State != client.NodeSyncing
+	return !s.Tokens.IsShared() && (s.Node.HasCaughtUp() || s.isRemoved()) && s.Node.GetStatus().State != client.NodeSyncing
 }
 
 // searchRevocation revokes token, which may be nil, if the final ledger has its revocation. It can return
