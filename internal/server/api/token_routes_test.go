@@ -151,4 +151,6 @@ func TestNoRouteReturnsAMemoWithoutItsLease(t *testing.T) {
 		}
 	}
 	require.Equal(t, http.StatusServiceUnavailable, sendRequest(clerk, http.MethodGet, "/v1/events", "").status)
+	search := sendRequest(clerk, http.MethodGet, "/v1/transfers/search?reference=E2E&omit_memos=true", "")
+	require.Contains(t, string(search.body), "is still valid", "a search confirms the content of a memo")
 }
