@@ -84,7 +84,7 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	var memoErr, reasonErr error
 	transfer.Memo, memoErr = source.EncodeMemo()
 	original, err := p.findOriginal(source, &candidates)
-	returnID, idErr := p.selectReturnID(payment, summary.InstructionID, candidates)
+	returnID, idErr := p.selectReturnID(payment, summary.InstructionID, candidates, original)
 	if idErr != nil {
 		return idErr
 	}
@@ -120,24 +120,36 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	return cmp.Or(p.setStatedMoney(transfer, summary), err, p.checkRoute(source, original.Debtor))
 }
 
-// selectReturnID returns the RtrId or CxlId statedID, or the message's ID if that is not provided. Releases up to 0.4.0 took
-// NOTPROVIDED for an ID, so a message that one of them has sent for one of candidates keeps it.
-func (p *parser) selectReturnID(payment *Payment, statedID string, candidates []client.Operation) (string, error) {
+// selectReturnID returns the RtrId or CxlId statedID, or the message's ID if that is empty. Releases up to 0.4.0 take NOTPROVIDED
+// for an ID, and would pay the return again under it. So it stays the ID unless another message holds it for match, which may be nil.
+func (p *parser) selectReturnID(payment *Payment, statedID string, candidates []client.Operation, match *client.Operation) (string, error) {
 	statedID, messageID := strings.TrimSpace(statedID), strings.TrimSpace(p.Message.ID)
 	if statedID == "" || iso20022.IsProvided(statedID) {
 		return cmp.Or(statedID, messageID), nil
 	}
-	ids := make([]string, len(candidates))
+	count := len(candidates)
+	ids := make([]string, 2*count)
 	for index := range candidates {
-		ids[index] = p.deriveLinkedID(&candidates[index], statedID)
+		ids[index], ids[count+index] = p.deriveLinkedID(&candidates[index], statedID), p.deriveLinkedID(&candidates[index], messageID)
 	}
 	history, err := p.findAttempts(payment, ids)
-	for _, earlier := range history {
-		if earlier.last != nil && hasSameMessageID(payment.Transfer.Memo, earlier.last.Memo) {
-			return statedID, err
+	if err != nil {
+		return "", err
+	}
+	isOwn := func(attempt *client.Operation) bool { return hasSameMessageID(payment.Transfer.Memo, attempt.Memo) }
+	hasMemo := func(attempt *client.Operation) bool { return attempt.Memo != "" }
+	usesMessageID := hasAttempt(history[count:])
+	for _, earlier := range history[:count] {
+		if slices.ContainsFunc(earlier.all, isOwn) {
+			return statedID, nil
+		} else if match != nil && earlier.firstID == p.deriveLinkedID(match, statedID) && slices.ContainsFunc(earlier.all, hasMemo) && !isUnpaid(earlier.last) {
+			usesMessageID = true
 		}
 	}
-	return messageID, err
+	if usesMessageID {
+		return messageID, nil
+	}
+	return statedID, nil
 }
 
 // deriveLinkedID does not depend on the amount, so a changed return meets its earlier attempt.

@@ -12,3 +12,5 @@ or has Go's default `User-Agent`. Refusing every look-up without the header woul
 **Cost.** Other clients of those two forms must send the header for retried rows of files. A proxy that rewrites the `User-Agent` hides a command that uses only single look-ups.
 
 **Test.** `TestReleasedCommandDoesNotReportARetriedRowAsRejected`, with the three released executables.
+
+The rule for lists was later [narrowed](known-ids-refuse-other-clients.md).

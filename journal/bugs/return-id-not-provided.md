@@ -11,3 +11,5 @@
 **Cost.** One look-up per such transaction. A return that release 0.4.0 indexed with the placeholder [lacks its key](retried-return-pays-twice.md), and does not refuse a later one with a `RtrId`.
 
 **Test.** `TestReturnIDOfNotProvidedIsAbsent`.
+
+The choice of the ID was [corrected](placeholder-return-pays-twice-at-old-node.md) for nodes of 0.4.0.

@@ -11,27 +11,34 @@ const maxCarriageReturnCount = 16
 
 // lineEndingNormalizer is a transform.Transformer that makes each line ending one line feed.
 type lineEndingNormalizer struct {
-	transform.NopResetter
 	// loneCarriageReturn replaces a carriage return that no line feed follows.
 	loneCarriageReturn byte
+	// preservesQuotedText keeps the carriage returns in a quoted cell, which release 0.4.0 has sent as a part of a memo.
+	preservesQuotedText bool
+	isQuoted            bool
 }
 
 // newLineEndingNormalizer lets a lone carriage return end a line if start, the start of the file, has
 // one at the end of its first line or of most lines. Otherwise that character is a part of a cell.
-func newLineEndingNormalizer(start []byte) lineEndingNormalizer {
-	normalizer := lineEndingNormalizer{loneCarriageReturn: '\r'}
+func newLineEndingNormalizer(start []byte) *lineEndingNormalizer {
+	normalizer := &lineEndingNormalizer{loneCarriageReturn: '\r'}
 	start, _, _ = transform.Bytes(normalizer, start) // Transform has no error of its own.
 	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
 	if bytes.Contains(firstLine, []byte("\r")) || bytes.Count(start, []byte("\r")) > 2*bytes.Count(start, []byte("\n")) {
 		normalizer.loneCarriageReturn = '\n'
 	}
+	normalizer.preservesQuotedText = true
 	return normalizer
 }
 
-func (n lineEndingNormalizer) Transform(destination, source []byte, isAtEOF bool) (writtenCount, readCount int, _ error) {
+func (n *lineEndingNormalizer) Reset() { n.isQuoted = false }
+
+func (n *lineEndingNormalizer) Transform(destination, source []byte, isAtEOF bool) (writtenCount, readCount int, _ error) {
 	for ; readCount < len(source); readCount++ {
 		character := source[readCount]
-		if character == '\r' {
+		if character == '\r' && n.isQuoted && n.preservesQuotedText {
+			character = n.loneCarriageReturn
+		} else if character == '\r' {
 			lookahead := source[readCount:min(len(source), readCount+maxCarriageReturnCount+1)]
 			rest := bytes.TrimLeft(lookahead, "\r")
 			if len(rest) == 0 && len(lookahead) <= maxCarriageReturnCount && !isAtEOF {
@@ -46,6 +53,7 @@ func (n lineEndingNormalizer) Transform(destination, source []byte, isAtEOF bool
 		}
 		destination[writtenCount] = character
 		writtenCount++
+		n.isQuoted = n.isQuoted != (character == '"')
 	}
 	return writtenCount, readCount, nil
 }

@@ -1,6 +1,7 @@
 package csvtable
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -18,5 +19,14 @@ func TestEveryLineEndingGivesTheSameCells(t *testing.T) {
 			require.NoError(t, err, "%q", ending)
 			require.Equal(t, expected, actual, "%q", ending)
 		}
+	}
+}
+
+// Release 0.4.0 sent such a memo with one carriage return, and a rerun must match it.
+func TestCarriageReturnsInAQuotedCellAreThoseOfRelease040(t *testing.T) {
+	for _, ending := range []string{"\n", "\r\n", "\r\r\n"} {
+		cells, err := readCells("credit_account,amount,memo" + ending + "a,1,\"two \"\"\r\r\nlines\"" + ending + "b,2,\"x\"" + ending)
+		require.NoError(t, err, "%q", ending)
+		require.Contains(t, fmt.Sprint(cells), "two \"\r\nlines", "%q", ending)
 	}
 }

@@ -35,9 +35,10 @@ func explainUnrequestedCheck(err error) error {
 
 // checkReleasedLookups refuses request if a file command of releases 0.1.0 to 0.3.0 can have sent it, and one of states is a
 // row that a later command has retried. Those commands know no retry ID, so they would report the row as unpaid.
-// They send no header that names them, so a single look-up is recognized by Go's default User-Agent.
+// They send no header that names them, so they are recognized by Go's default User-Agent, or for a list of IDs by none.
 func (s *queryService) checkReleasedLookups(request *http.Request, isIDList bool, states ...outbox.State) error {
-	if request.Header.Get(client.ExplicitChecksHeader) == "true" || (!isIDList && !strings.HasPrefix(request.UserAgent(), "Go-http-client/")) {
+	mayBeCommand := strings.HasPrefix(request.UserAgent(), "Go-http-client/") || (isIDList && request.UserAgent() == "")
+	if request.Header.Get(client.ExplicitChecksHeader) == "true" || !mayBeCommand {
 		return nil
 	}
 	for _, state := range states {

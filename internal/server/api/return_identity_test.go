@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -105,4 +106,35 @@ func TestMessageDoesNotRetryAgainAfterACancellationOfItsRetry(t *testing.T) {
 	require.Equal(t, "RJCT", retryMessage("M1", cancellation.Time))
 	require.Equal(t, "RJCT", retryMessage("M2", cancellation.Time.Add(-time.Minute)))
 	require.Equal(t, "ACSC", retryMessage("M3", cancellation.Time))
+}
+
+// A node or command of release 0.4.0 finds the return only under that ID, and would pay it again.
+func TestFirstReturnWithAPlaceholderHasTheIDOfRelease040(t *testing.T) {
+	t.Parallel()
+	r := newLinkedMessageLedger(t)
+	r.expectReport(r.debtor, formatTransferMessage(1), "ACSC: ACSC/")
+	sendReturn := func(messageID, returnID string) string {
+		status, report := postMessage(r.Nodes[1], "wait=final&allow_equal_payments=true", formatReturnMessage(messageID, returnID))
+		require.Equal(t, http.StatusOK, status, report)
+		return regexp.MustCompile(`<ClrSysRef>(.*?)<`).FindStringSubmatch(report)[1]
+	}
+	firstID, secondID := sendReturn("M1", "NOTPROVIDED"), sendReturn("M2", "NOTPROVIDED")
+	require.NotEqual(t, firstID, secondID)
+	require.Equal(t, firstID, sendReturn("M1", "NOTPROVIDED"))
+	require.Equal(t, secondID, sendReturn("M2", "NOTPROVIDED"))
+	// Without a RtrId, every release derives the ID from the MsgId, so this message has the ID of release 0.4.0.
+	_, conflict := postMessage(r.Nodes[1], "wait=final&allow_equal_payments=true", formatReturnMessage("NOTPROVIDED", ""))
+	require.Contains(t, conflict, "it was sent with another memo as "+uuid.MustParse(firstID).String())
+	require.Equal(t, "2.00", must(r.creditor.GetTransfer(t.Context(), remitter, apitest.FormatUETR(1), client.Options{})).ReturnedAmount)
+}
+
+func TestOnlyAPossibleReleasedCommandIsRefusedTheIDOfARetriedRow(t *testing.T) {
+	t.Parallel()
+	r := newLinkedMessageLedger(t)
+	r.expectReport(r.debtor, formatEditedTransfer(1, "10.00", "2000000"), "RJCT: RJCT/AM04")
+	must(r.debtor.SubmitMessage(t.Context(), []byte(formatTransferMessage(1)), client.MessageOptions{RetriesRejected: true}, client.Options{Wait: true}))
+	for userAgent, expectedStatus := range map[string]int{"curl/8.5.0": http.StatusOK, "Go-http-client/1.1": http.StatusConflict, "": http.StatusConflict} {
+		response := sendRequest(r.Nodes[0], http.MethodGet, "/v1/transfers/known?ids="+apitest.FormatUETR(1), "", "User-Agent", userAgent, client.ExplicitChecksHeader, "")
+		require.Equal(t, expectedStatus, response.status, "User-Agent %q: %s", userAgent, response.body)
+	}
 }

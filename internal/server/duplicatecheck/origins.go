@@ -20,9 +20,12 @@ const (
 
 func isDerivedOrigin(origin protocol.Origin) bool { return origin[0]&derivedOriginBit != 0 }
 
+// hasReference reports whether the origin of a stated ID has a reference.
+func hasReference(origin protocol.Origin) bool { return origin[0]&referenceOriginBit != 0 }
+
 // hasSameReference reports whether two origins of stated IDs have one reference.
 func hasSameReference(left, right protocol.Origin) bool {
-	return left[0]&referenceOriginBit != 0 && [referenceHashSizeBytes]byte(left[:]) == [referenceHashSizeBytes]byte(right[:])
+	return hasReference(left) && [referenceHashSizeBytes]byte(left[:]) == [referenceHashSizeBytes]byte(right[:])
 }
 
 // hashOrigin returns the zero Origin exactly for the empty name.

@@ -25,6 +25,9 @@ const (
 	allowedEqualWindow = 12 * time.Hour
 )
 
+// maxSeparatePaymentCount bounds the separate payments that a search passes for one with the reference of the transfer.
+const maxSeparatePaymentCount = 256
+
 // ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent.
 // No request can state it, because it is no UTF-8 text.
 const ReleasedCommandOrigin = "\xfe"
@@ -178,6 +181,8 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 // the payments of that MsgId, which count at any age.
 func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 	isLatest, hasPassedEarlierID := true, false
+	var latestSeparate *Payment
+	separateCount := 0
 	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys(messageID)...) {
 		if err != nil {
 			return nil, err
@@ -194,7 +199,7 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		mayBeOldRow := !hasOrigin && s.store.MayPredateVersion4(entry.Slot)
 		switch isOwnOrigin := hasOrigin && fingerprint.Origin == s.origin && s.origin != (protocol.Origin{}); {
 		case s.allowsEqual && s.isExempt(entry.Slot):
-			return nil, nil
+			return latestSeparate, nil
 		case isOwnOrigin && entry.Outcome.IsRejection(), !hasOrigin && hasPassedEarlierID,
 			!hasOrigin && s.isReleasedCommand && !mayBeOldRow, s.allowsEqual && !fingerprint.AllowsEqual:
 			continue
@@ -203,7 +208,7 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 			continue
 		case isOwnOrigin:
 			s.hasOlderPayment = true
-			return nil, nil // That payment has passed this check.
+			return latestSeparate, nil // That payment has passed this check.
 		}
 		payment, err := s.followRetries(entry)
 		if err != nil {
@@ -228,12 +233,19 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		mayBeOldFile := mayBeOldRow && isLatest && s.isDerived()
 		mayBeOldRerun := s.isReleasedCommand && isDerivedOrigin(fingerprint.Origin)
 		if !s.isExempt(payment.Slot) && (messageID != "" || mayBeOldFile || mayBeOldRerun || s.isRecent(payment)) {
-			return payment, nil
+			if !payment.MayBeSeparate || !hasReference(s.origin) {
+				return payment, nil
+			}
+			// The plan exempts a separate payment with all older ones, and one of those can have the same reference.
+			latestSeparate = cmp.Or(latestSeparate, payment)
+			if separateCount++; separateCount < maxSeparatePaymentCount {
+				continue
+			}
 		}
 		s.hasOlderPayment = true
 		break
 	}
-	return nil, nil
+	return latestSeparate, nil
 }
 
 // hasSameRemittance reports whether two memos of pacs.008 transactions have one RmtInf, or cannot be compared.

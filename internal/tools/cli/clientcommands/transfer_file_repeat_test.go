@@ -278,3 +278,14 @@ func TestAllowedEqualPaymentIsNotRepeatedWhileItIsPending(t *testing.T) {
 	})
 	expectError(t, newExportCommand(t, "1")+" --allow-equal-payments --no-wait", "it equals payment "+transferID)
 }
+
+func TestSeparatePaymentDoesNotHideARepeatedReference(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	for _, flags := range []string{" --reference January", "", " --reference February"} {
+		expectOutput(t, newExportCommand(t, "1")+flags, "final")
+	}
+	expectError(t, newExportCommand(t, "1")+" --reference January", "it equals payment")
+	expectOutput(t, "account usd", "Balance: 999997.00 USD")
+	expectOutput(t, newExportCommand(t, "1")+" --reference March", "final")
+}
