@@ -13,4 +13,6 @@ it also fails while another approval of the ID is approved, or was used and may 
 
 **Cost.** The decline of a request that reused the ID of an unrelated payment gets 409 too. That approval [leaves the list](cancelled-payment-awaits-approval.md).
 
+The tester's case `--missing-memo-key` looks the payment up with its memo, which such a node now refuses. The adapted copy in `internal/lab/reproducers/testdata/v4-access/` sets `omit_memos`.
+
 **Tests.** `TestDeclineFailsIfItsIDIsPaidWithAnotherMemo`, `TestDeclineFailsWhileItsIDCanPayUnderAnotherApproval`.

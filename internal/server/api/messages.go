@@ -132,10 +132,11 @@ func (s *submissionService) cancelFile(writer http.ResponseWriter, request *http
 
 // planMessage gives a large message the memory limit of a bulk request and the CPU share of a history read.
 func (n *localNode) planMessage(ctx context.Context, data []byte, options paymentfile.Options, memory *memoryReservation) (plan *paymentfile.Plan, err error) {
-	if len(data) > maxOperationBodyBytes {
+	parsingBytes := estimateParsingMemory(data)
+	if parsingBytes > messageMemoryFactor*maxOperationBodyBytes {
 		options.RunStep = func(step func() error) error { return n.historyWorkers.RunStep(ctx, step) }
 	}
-	if err = memory.growRequestToSize(estimateParsingMemory(data)); err == nil {
+	if err = memory.growRequestToSize(parsingBytes); err == nil {
 		plan, err = paymentfile.NewPlan(ctx, n, data, options)
 	}
 	if err != nil {

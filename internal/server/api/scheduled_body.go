@@ -14,6 +14,9 @@ import (
 // permitTimeout is how long a bulk request waits for its first permit before it is refused.
 const permitTimeout = 2 * time.Second
 
+// maxQueuedBodiesPerToken is how many requests of one token can precede that of another in the scheduler's queue.
+const maxQueuedBodiesPerToken = 4
+
 var errNoCPUTime = fmt.Errorf("%w: the request got no CPU time within %s", outbox.ErrOverloaded, permitTimeout)
 
 // scheduledBody is a request body whose consumer holds a CPU permit between reads, and none while it waits for
@@ -48,13 +51,29 @@ func (b *scheduledBody) Read(buffer []byte) (sizeBytes int, err error) {
 	return sizeBytes, b.err
 }
 
+// waitForPermit passes the queue of the request's token, in which admitted requests precede new ones, and then that of all tokens.
+func (b *scheduledBody) waitForPermit(ctx context.Context) (cpuscheduler.Permit, error) {
+	token := b.ctx.Value(tokenKey{})
+	stored, isFound := b.service.permitQueues.Load(token)
+	if !isFound {
+		stored, _ = b.service.permitQueues.LoadOrStore(token, cpuscheduler.New(maxQueuedBodiesPerToken))
+	}
+	queue := stored.(*cpuscheduler.Scheduler)
+	acquire := queue.AcquirePermit
+	if b.isAdmitted {
+		acquire = queue.ReacquirePermit
+	}
+	queuePermit, err := acquire(ctx, cpuscheduler.APIWork)
+	if err != nil {
+		return cpuscheduler.Permit{}, err
+	}
+	defer queuePermit.Release()
+	return b.service.Scheduler.AcquirePermit(ctx, cpuscheduler.APIWork)
+}
+
 func (b *scheduledBody) acquirePermit() (err error) {
 	if b.isAdmitted || b.hasDecisions {
-		acquire := b.service.Scheduler.AcquirePermit
-		if b.isAdmitted {
-			acquire = b.service.Scheduler.ReacquirePermit
-		}
-		if b.permit, err = acquire(b.ctx, cpuscheduler.APIWork); err != nil {
+		if b.permit, err = b.waitForPermit(b.ctx); err != nil {
 			return fmt.Errorf("%w: the request ended while it waited for CPU time", outbox.ErrOverloaded)
 		}
 		b.isAdmitted = true
@@ -68,7 +87,7 @@ func (b *scheduledBody) acquirePermit() (err error) {
 	}
 	ctx, cancel := context.WithTimeout(b.ctx, timeout)
 	defer cancel()
-	if b.permit, err = b.service.Scheduler.AcquirePermit(ctx, cpuscheduler.APIWork); err != nil {
+	if b.permit, err = b.waitForPermit(ctx); err != nil {
 		return refusal
 	}
 	b.isAdmitted = true

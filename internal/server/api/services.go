@@ -37,7 +37,9 @@ type revocationService struct {
 // submissionService builds operations, applies the limits of tokens to them, and passes them to the outbox.
 type submissionService struct {
 	revocationService
-	denialLogLimiters     sync.Map // From *tokenstore.Token, which is nil for an unknown one, to *rate.Limiter.
+	denialLogLimiters sync.Map // From *tokenstore.Token, which is nil for an unknown one, to *rate.Limiter.
+	// permitQueues has a *cpuscheduler.Scheduler for each token that has sent a list.
+	permitQueues          sync.Map
 	batchVerifier         batchVerifier
 	submissionLog         *submissionLog
 	barrier               *sharedBarrier
