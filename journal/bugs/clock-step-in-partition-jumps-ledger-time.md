@@ -11,6 +11,8 @@ Found by an independent tester (a model), testing signers and lost disks.
 **Rejected.** Doing so only shortly after the last checkpoint, as the report suggested: a restart late in a long stall would keep the bug.
 
 **Cost.** If a quorum starts with clocks that are late but after the last checkpoint, and they are corrected before it connects, ledger time now lags until the runbook's restart. A lag can be ended, and a jump cannot.
+Fewer late signers suffice if others are down. An independent tester (a model) started two of four signers 40 s late, corrected their clocks, and then started a third with a right clock. Release 0.4.0 paid at once.
+With this fix, no node paid for about 40 s, and the third still refused payments a minute after its start, while the lag fell by 3 s per minute. That is outside the guarantee, which needs fewer than a third to start with a wrong clock.
 A signer that took its time from other sources still reports a forward step whole, because that corrects a network which started from an old checkpoint's time.
 
 **Test.** `TestSignersThatStartedInAPartitionDoNotFollowALaterForwardStep`.

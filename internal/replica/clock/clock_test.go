@@ -184,3 +184,20 @@ func TestPlainMemberAsksForSamplesUntilItsTimeIsConfirmed(t *testing.T) {
 		}
 	}
 }
+
+// A node is not ready without a measured offset, so one that reaches no signer needs the time of a producer.
+func TestProducersGiveTheSignerOffsetButCorrectNoClock(t *testing.T) {
+	const signerCount, producerIndex, plainMemberIndex = 2, 3, 4
+	for peerIndex, expectedOffset := range map[int]time.Duration{producerIndex: time.Hour, plainMemberIndex: 0} {
+		c := newCluster(t, signerCount, 0, 0, 0, 0, 0, -time.Hour)
+		c.editSamples = func(samples []clock.Sample) []clock.Sample { return samples[peerIndex : peerIndex+1] }
+		c.runFor(time.Second)
+		member := c.nodes[len(c.nodes)-1]
+		if offset, isMeasured := member.GetSignerOffset(); offset != expectedOffset || isMeasured != (peerIndex == producerIndex) {
+			t.Errorf("with a sample of member %d, the offset is %s and isMeasured is %t, expected %s", peerIndex, offset, isMeasured, expectedOffset)
+		}
+		if member.stepCount != 0 {
+			t.Errorf("with a sample of member %d, the time made %d steps, expected 0", peerIndex, member.stepCount)
+		}
+	}
+}
