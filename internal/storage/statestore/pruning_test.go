@@ -35,6 +35,9 @@ func comparePartialStore(t *testing.T, chain *testChain, complete, store *Store)
 			})
 		_, isStagedPayment, err := store.findStagedPayment(entry.Position)
 		require.NoError(t, err)
+		if isStagedPayment && (entry.Operation.Member != testSelf || entry.Operation.Kind != protocol.KindTransfer || entry.Outcome != protocol.OutcomeApplied) {
+			t.Fatalf("the staged entry at position %d is served, expected only applied transfers of the member", entry.Position)
+		}
 		isHeld := isInLedger || isStagedPayment || (memberhistory.IsParty(testSelf, entry.Operation) && !isInGap)
 		proof, err := store.ProveEntry(entry.Position)
 		if requireEqual(t, "the proof is pruned", !isHeld, IsPruned(err)); isHeld {
