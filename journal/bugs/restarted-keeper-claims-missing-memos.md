@@ -11,7 +11,7 @@ Found by an independent tester (a model), testing storage and the archive. The r
 Finding a false claim is too late where the signers have deleted the entries, so two more rules get them back:
 
 - Pruning no longer deletes an unconfirmed entry that lacks its memo. It moves it to `archive/cores/`, which serves ledger pages and proofs.
-- A keeper, signer or producer that has such a core, while no node claims the entry whole, asks the entry's two parties, which keep it forever. It verifies their page as any other.
+- A keeper, signer or producer that has such a core, while no node claims the entry whole, asks the entry's two parties, which keep it forever. It [compares their entry with its core](party-with-outage-cannot-return-memos.md).
 
 **Rejected.** Storing the skipped update is one line, but repairs nothing and still trusts the file. Exact marks per commit give a subscriber one range per commit without a memo, and as many downloads, so it still claims nothing after a segment's first filtered entry within an epoch. Making pruning wait for the download would fill the disk where the entries are lost.
 

@@ -105,6 +105,48 @@ func TestEntriesThatHoldersDeletedOnFalseClaimsAreRecoveredFromTheirParties(t *t
 	})
 }
 
+// A party that has skipped a part of the ledger, or lags, lacks the audit path of its entry in the keeper's ledger size.
+func TestPartyWithoutAnAuditPathSuppliesItsEnvelopes(t *testing.T) {
+	runClusterTest(t, false, 0, func(t *testing.T, c *testCluster) {
+		const partyCount = 2
+		c.setSpaceCritical(true)
+		transfer := protocoltest.NewTransfer(0, 0, 1, 1, 0)
+		transfer.Memo = bytes.Repeat([]byte{1}, 96)
+		transfer.MarkDetachable()
+		c.commitBlock(c.chain.SignBatch(transfer))
+		for _, node := range c.nodes[:testSignerCount] {
+			node.isReleased = true
+			c.restartNode(node)
+			require.NoError(t, c.pruneNode(node))
+			node.isReleased = false
+			c.restartNode(node)
+		}
+		later := c.chain.CommitBlock(1, c.chain.SignBatch(protocoltest.NewTransfer(1, 2, 3, 1, 0)))
+		for _, node := range c.nodes[partyCount:] {
+			c.commitDiff(node, later)
+		}
+		forged := c.entries[0]
+		forged.Operation = new(*forged.Operation)
+		forged.Operation.Memo = bytes.Repeat([]byte{2}, 96)
+		c.rewriters.Store(protocol.MemberIndex(0), func(sent body) body {
+			if _, isResponse := sent.(page); isResponse {
+				return page{statestore.ProvenPage{Entries: []ledger.Entry{forged}}}
+			}
+			return sent
+		})
+		c.setSpaceCritical(false)
+		waitForQuiescence()
+		falseResponseCount := 0.0
+		for _, node := range c.nodes[testSignerCount:] {
+			entries, err := node.ReadEntries(0, 1)
+			require.NoError(t, err)
+			require.Equal(t, encodeEntries(c.entries, ledger.AppendEntry), encodeEntries(entries, ledger.AppendEntry))
+			falseResponseCount += readCounter(node.metrics.falseResponses)
+		}
+		require.Positive(t, falseResponseCount)
+	})
+}
+
 func TestNewSignerKeepsUnconfirmedEntries(t *testing.T) {
 	for name, prepare := range map[string]func(*testCluster, *testNode){
 		"without a restart":  func(*testCluster, *testNode) {},
@@ -367,7 +409,7 @@ func TestChunkBeyondTheLedgerIsComparedAgainOnceTheLedgerGrows(t *testing.T) {
 		c.nodes[7].stop()
 		abandoned = c.nodes[7].memory
 	})
-	runClusterTest(t, false, 1, func(t *testing.T, c *testCluster) {
+	runClusterTest(t, false, 1, func(_ *testing.T, c *testCluster) {
 		node := c.nodes[7]
 		c.copyAbandonedArchive(node, abandoned)
 		c.requireWholeEntries(node, c.getLedgerRange())

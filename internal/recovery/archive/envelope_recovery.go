@@ -7,6 +7,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
 // The two parties keep an entry whole forever. So a node that has an entry's core completes it from them if no archive has it whole.
@@ -68,23 +69,25 @@ func (d *downloader) fetchFromParties(ctx context.Context, core ledger.Entry) (_
 			return own, true
 		}
 	}
-	// A party has the audit path of a pruned entry only in the ledger sizes from its base on.
-	request := pageRequest{Range: Range{core.Position, core.Position + 1}, ledgerSize: d.previousSize}
-	root, err := d.readLogRoot(request.ledgerSize)
-	if err != nil {
-		return core, false
-	}
-	epoch := d.Network.GetPeerEpoch()
+	// The core's leaf hash covers the envelope, so the party needs no audit path, which it lacks after a gap in its ledger.
+	request := pageRequest{Range: Range{core.Position, core.Position}, ledgerSize: core.Position}
+	epoch, format := d.Network.GetPeerEpoch(), d.State.GetLogFormat()
 	for _, party := range slices.DeleteFunc(d.listPeers(), func(peer protocol.MemberIndex) bool { return !core.Operation.IsParty(epoch.GetOwner(peer)) }) {
 		if _, isResponsive := d.findInventory(party); !isResponsive || time.Since(d.failedAt[party]) < d.mergeDepth {
 			continue
 		}
 		sleepFor(ctx, time.Until(d.pacer.nextRequestAt))
 		requestedAt := time.Now()
-		if received, isValid := d.fetchPage(ctx, party, request, root); isValid {
+		received, _ := fetchResponse[page](ctx, d.Service, party, typePageRequest, request)
+		if len(received.Entries) == 1 && countWholeEntries(received.Entries) == 1 && received.Entries[0].ComputeLeafHash(format) == core.ComputeLeafHash(format) {
 			d.pacer.recordPage(requestedAt, received.Entries, protocol.GetUplink(d.Peers))
 			d.metrics.downloadedEntries.Inc()
-			return received.Entries[0], true
+			core.Operation = received.Entries[0].Operation
+			return core, true
+		} else if len(received.Entries) > 0 {
+			d.failedAt[party] = time.Now()
+			d.metrics.falseResponses.Inc()
+			d.Logger.Warn("a party's entry failed verification", "peer", epoch.Members[party].Name, "position", core.Position)
 		} else if time.Since(requestedAt) >= d.responseTimeout/2 {
 			d.failedAt[party] = time.Now()
 		}
@@ -92,11 +95,11 @@ func (d *downloader) fetchFromParties(ctx context.Context, core ledger.Entry) (_
 	return core, false
 }
 
-// buildOwnPage returns the one entry of request from the history of the node's own member. It is empty unless that has it whole.
-func (s *Service) buildOwnPage(request pageRequest) (page, error) {
-	proven, err := s.State.ReadOwnProvenPage(request.First, request.ledgerSize)
-	if err != nil || proven.Entries[0].Operation.LacksEnvelope() {
+// buildOwnPage returns the entry at position from the history of the node's own member, without a proof. It is empty unless that has it whole.
+func (s *Service) buildOwnPage(position uint64) (page, error) {
+	entry, err := s.State.ReadOwnEntry(position)
+	if err != nil || entry.Operation.LacksEnvelope() {
 		return page{}, err
 	}
-	return page{proven}, nil
+	return page{statestore.ProvenPage{Entries: []ledger.Entry{entry}}}, nil
 }

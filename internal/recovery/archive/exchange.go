@@ -119,8 +119,8 @@ func (s *Service) buildResponse(request body) body {
 	switch request := request.(type) {
 	case pageRequest:
 		response, err := s.buildPage(request)
-		if isMissing(err) && !request.isCore && request.End == request.First+1 {
-			response, err = s.buildOwnPage(request)
+		if request.First == request.End {
+			response, err = s.buildOwnPage(request.First)
 		}
 		if err != nil && !isMissing(err) {
 			s.reportReadError(err)

@@ -93,6 +93,7 @@ func (i inventory) appendTo(buffer []byte) []byte {
 
 // pageRequest asks for the first entries of a range, proven in the ledger of ledgerSize entries.
 type pageRequest struct {
+	// Range, if it is empty, asks a party for its whole entry at First without a proof. Release 0.4.0 responds with an empty page.
 	Range
 	ledgerSize uint64
 	// isCore asks for the entries without their detachable envelopes. Otherwise all must be whole.
