@@ -7,10 +7,11 @@
 **Cause.** A fence selects a name, and the node no longer had the descendant's. [The fix for a forgotten token](older-tokens-directory-weakens-fence.md) covered only the revoked name.
 
 **Fix.** The revocation gets 503 and names this remainder if the token can grant `submit` or `approve`, predates the restore, and no other node has sent its tokens. That ends `max_lifetime_ms` after the restore, or with a revocation of the payment key.
+A first version used only the store's start time, which a restore into the existing directory keeps. Each creation of a token now replaces the usage file, which records when a start found it overwritten, and the check for an unrecorded use of an approval takes that time too.
 
 **Cost.** The same applies after a planned move of the tokens directory. The token itself is revoked and fenced at once.
 
-**Open.** A reserved transfer of the forgotten token can outlast that time. A restore that overwrites the files in the existing directory does not reset the store's start time.
+**Open.** A reserved transfer of the forgotten token can outlast that time.
 
 **Rule for version 5.** A credential also states the name hashes of the token's ancestors, and a fence of any of them ends it.
 

@@ -2,7 +2,9 @@ package api_test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 var (
@@ -290,15 +293,31 @@ func TestRevocationOfAnApproverSucceedsAfterTheDeclineThatItAdvises(t *testing.T
 
 func TestRevocationFailsWhileAForgottenDescendantCanPay(t *testing.T) {
 	t.Parallel()
+	t.Run("a new directory", func(t *testing.T) {
+		checkForgottenDescendant(t, func(source, target string) {
+			require.NoError(t, os.RemoveAll(target))
+			require.NoError(t, os.CopyFS(target, os.DirFS(source)))
+		})
+	})
+	t.Run("new files in the directory", func(t *testing.T) {
+		checkForgottenDescendant(t, func(source, target string) {
+			for _, name := range []string{"tokens", "usage"} {
+				require.NoError(t, os.Rename(filepath.Join(source, name), filepath.Join(target, name)))
+			}
+		})
+	})
+}
+
+func checkForgottenDescendant(t *testing.T, restoreDirectory func(source, target string)) {
 	ledger, ctx, copyDirectory := apitest.NewLedger(t, 1), t.Context(), t.TempDir()
 	node := ledger.AddRestartableNode()
+	node.Tokens.ConfirmTime()
 	creator := connectWithToken(t, node, clerkRequest)
+	createdID := durablefile.GetFileID(t.TempDir()) // The copy needs another birth time, whose resolution is a tick of the kernel.
+	require.Eventually(t, func() bool { return durablefile.GetFileID(t.TempDir()) != createdID }, time.Minute, time.Millisecond)
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(node.GetTokensDirectory())))
 	signOffer(t, connectWithToken(t, creator, client.TokenRequest{Name: "child", Scopes: clerkRequest.Scopes}).Client)
-	restartNode(ledger, node, func() {
-		require.NoError(t, os.RemoveAll(node.GetTokensDirectory()))
-		require.NoError(t, os.CopyFS(node.GetTokensDirectory(), os.DirFS(copyDirectory)))
-	})
+	restartNode(ledger, node, func() { restoreDirectory(copyDirectory, node.GetTokensDirectory()) })
 	revokeToken := func(name string) error {
 		result := make(chan error, 1)
 		go func() { result <- getError(node.Client.RevokeToken(ctx, name)) }()
@@ -306,10 +325,17 @@ func TestRevocationFailsWhileAForgottenDescendantCanPay(t *testing.T) {
 		return <-result
 	}
 	require.ErrorContains(t, revokeToken("clerk"), "restored tokens directory")
+	restartNode(ledger, node, func() {})
+	require.ErrorContains(t, revokeToken("clerk"), "restored tokens directory", "after a restart")
 	connectWithToken(t, node, client.TokenRequest{Name: "later", Scopes: clerkRequest.Scopes})
 	require.NoError(t, revokeToken("later"), "the directory has every token that it created")
 	ledger.AdvanceTime(time.Hour + 2*protocol.MaxFinalityLag)
-	require.NoError(t, revokeToken("clerk"), "the counter leg has expired")
+	err := revokeToken("clerk")
+	// The outbox refuses the fence until it has processed the checkpoint of the new time.
+	for deadline := time.Now().Add(time.Minute); err != nil && strings.Contains(err.Error(), "older than the maximum lifetime") && time.Now().Before(deadline); {
+		err = revokeToken("clerk")
+	}
+	require.NoError(t, err, "the counter leg has expired")
 }
 
 func TestRevocationOfAnApproverWaitsForTheApprovalsOfANodeThatIsBehind(t *testing.T) {

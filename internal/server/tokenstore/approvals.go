@@ -171,7 +171,8 @@ func (s *Store) MayLackUseSince(approval Approval, since time.Time) bool {
 
 func (s *Store) mayLackUseSinceLocked(approval *Approval, since time.Time) bool {
 	token := (*s.tokensByHash.Load())[approval.TokenHash]
-	return since.Before(s.startTime) && (token == nil || token.CreatedAt.Before(s.startTime))
+	restoreTime := s.getRestoreTimeLocked()
+	return since.Before(restoreTime) && (token == nil || token.CreatedAt.Before(restoreTime))
 }
 
 func (s *Store) markApprovalUsedLocked(id protocol.Hash) {

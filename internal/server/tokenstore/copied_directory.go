@@ -1,6 +1,10 @@
 package tokenstore
 
-import "github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+import (
+	"time"
+
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
+)
 
 // A copy of the directory lacks the payments and declines since it was taken, so neither its daily sums nor its
 // approvals may be used. The usage file names the directory in which it was written, which identifies a copy.
@@ -13,6 +17,14 @@ func (s *Store) isCopy(usage usageState) bool {
 // isOverwrittenFile reports whether usage was written to another file than the one that has it, as after cp -a into the directory.
 func (s *Store) isOverwrittenFile(usage usageState) bool {
 	return usage.FileID != "" && !durablefile.HasFileID(s.usageFile.getPath(), usage.FileID)
+}
+
+// getRestoreTimeLocked returns the time from which the store has every token and every use of an approval at this node.
+func (s *Store) getRestoreTimeLocked() time.Time {
+	if s.overwriteTime.After(s.startTime) {
+		return s.overwriteTime
+	}
+	return s.startTime
 }
 
 // ResolveOverwrite treats today's limits as spent if the usage file was overwritten and mayLackCharges reports true. Otherwise the

@@ -78,10 +78,11 @@ func (s *Store) MayLackDescendants(tokens []*Token) (startTime time.Time, mayLac
 	s.ConfirmTime()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	startTime = cmp.Or(s.startTime, s.config.GetTime())
+	startTime = cmp.Or(s.getRestoreTimeLocked(), s.config.GetTime())
 	hasHeardPeer := len(s.importTimes) > 0 && len(s.deferred) == 0
 	return startTime, !hasHeardPeer && slices.ContainsFunc(tokens, func(token *Token) bool {
-		return token.CreatedAt.Before(startTime) && token.HasScope(client.ScopeOperate) && (token.HasScope(client.ScopeSubmit) || token.HasScope(client.ScopeApprove))
+		isOlder := !token.isFromThisRun.Load() && token.CreatedAt.Before(startTime)
+		return isOlder && token.HasScope(client.ScopeOperate) && (token.HasScope(client.ScopeSubmit) || token.HasScope(client.ScopeApprove))
 	})
 }
 

@@ -82,8 +82,9 @@ type Store struct {
 	// startTime is when this store began to record usage. It knows nothing of an older token's earlier payments.
 	// It is zero until ConfirmTime has determined it.
 	startTime time.Time
-	// isOverwritten and identityKeys are those of usageState.
+	// isOverwritten, overwriteTime and identityKeys are those of usageState.
 	isOverwritten bool
+	overwriteTime time.Time
 	identityKeys  []protocol.PublicKey
 }
 

@@ -219,8 +219,8 @@ func (s *Store) addToken(defined definition) error {
 	}
 	for _, key := range defined.listUsageKeys() {
 		s.usages[key] = &usage{holds: map[*Spending]uint64{}}
-		s.usageFile.version.Add(1)
 	}
+	s.usageFile.version.Add(1) // The new file ID exposes a copy that lacks the token.
 	s.mergeTokensLocked([]tokenRecord{{Definition: defined}})
 	return nil
 }

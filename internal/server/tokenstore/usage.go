@@ -60,6 +60,8 @@ type usageState struct {
 	// FileID is the durablefile.GetFileID of the file itself. IsOverwritten is set from a mismatch until ResolveOverwrite.
 	FileID        string `json:",omitzero"`
 	IsOverwritten bool   `json:",omitzero"`
+	// OverwriteTime is that of the last start that found such a mismatch.
+	OverwriteTime time.Time `json:",omitzero"`
 	// IdentityKeys are the last keys with which a node has opened the store, oldest first.
 	IdentityKeys []protocol.PublicKey `json:",omitempty"`
 }
@@ -142,6 +144,7 @@ func (s *Store) captureUsage() usageState {
 	defer s.mutex.Unlock()
 	state, tokens := usageState{StartTime: s.startTime, WasShared: s.wasShared.Load(), DirectoryID: directoryID}, *s.tokensByHash.Load()
 	state.FileID, state.IsOverwritten, state.IdentityKeys = fileID, s.isOverwritten, s.identityKeys
+	state.OverwriteTime = s.overwriteTime
 	for _, ids := range s.approvalHolds {
 		state.HeldApprovalIDs = append(state.HeldApprovalIDs, ids...)
 	}
@@ -159,6 +162,9 @@ func (s *Store) captureUsage() usageState {
 
 func (s *Store) restoreUsage(state usageState) {
 	s.startTime, s.isOverwritten = state.StartTime, state.IsOverwritten || s.isOverwrittenFile(state)
+	if s.overwriteTime = state.OverwriteTime; s.isOverwrittenFile(state) {
+		s.overwriteTime = s.config.GetTime()
+	}
 	if s.identityKeys = state.IdentityKeys; !slices.Contains(s.identityKeys, s.config.IdentityKey) {
 		s.identityKeys = append(s.identityKeys[max(0, len(s.identityKeys)+1-maxIdentityKeyCount):], s.config.IdentityKey)
 	}
