@@ -19,7 +19,12 @@ const (
 )
 
 // OfferRequest asks for an Offer.
-type OfferRequest struct{ protocol.Unsigned }
+type OfferRequest struct {
+	protocol.Unsigned
+	// IsAfterRemoval asks for the snapshot of the sender's removal. Release 0.4.0 never does, and must not install that snapshot,
+	// because it would take the absent IDs for unpaid. The encoding omits false.
+	IsAfterRemoval bool
+}
 
 // Offer attests the snapshots that a node holds. Its receiver checks the signature, in the latest
 // epoch that it has verified.
@@ -95,7 +100,12 @@ func (*TransitionRequest) GetType() protocol.MessageType { return typeTransition
 func (*TransitionResponse) GetType() protocol.MessageType { return typeTransitionResponse }
 
 // AppendTo implements protocol.Message.
-func (*OfferRequest) AppendTo(buffer []byte) []byte { return buffer }
+func (m *OfferRequest) AppendTo(buffer []byte) []byte {
+	if m.IsAfterRemoval {
+		return codec.AppendBool(buffer, true)
+	}
+	return buffer
+}
 
 func (m *Offer) appendContent(buffer []byte) []byte {
 	return codec.AppendList(codec.AppendUint(codec.AppendUint(buffer, m.Epoch), m.BaseHeight), m.Snapshots, Descriptor.appendTo)
@@ -144,7 +154,11 @@ func readOffer(reader *codec.Reader) *Offer {
 func readMessage(messageType protocol.MessageType, reader *codec.Reader) protocol.Message {
 	switch messageType {
 	case typeOfferRequest:
-		return &OfferRequest{}
+		request := &OfferRequest{IsAfterRemoval: reader.HasMore()}
+		if request.IsAfterRemoval && !reader.ReadBool("is after removal") {
+			reader.Fail("the flag of a removal is false, expected it to be omitted")
+		}
+		return request
 	case typeOffer:
 		return readOffer(reader)
 	case typeChunkRequest:

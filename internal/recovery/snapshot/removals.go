@@ -76,6 +76,10 @@ func (s *Service) buildRemovalResponse(request protocol.Message, removal statest
 		return response, len(response.Data)
 	case *TransitionRequest:
 		return buildTransitionResponse(s.State.GetTransitions()[:epoch.Number], request)
+	case *OfferRequest:
+		if !request.IsAfterRemoval {
+			snapshots = nil
+		}
 	}
 	offer := &Offer{Epoch: epoch.Number, BaseHeight: s.State.GetCoverage().BaseHeight, Snapshots: snapshots}
 	if epoch.IsSigner(s.Self) {
@@ -86,9 +90,13 @@ func (s *Service) buildRemovalResponse(request protocol.Message, removal statest
 
 // findOwnRemoval returns the last checkpoint of this node, if the verified epochs end with its removal.
 func (s *Service) findOwnRemoval() (_ protocol.Checkpoint, isFound bool) {
-	members, transitions := s.epochs.network.GetCurrentEpoch().Members, s.epochs.transitions
-	if len(transitions) == 0 || int(s.Self) >= len(members) || members[s.State.GetSelf()].State != protocol.MemberRemoved {
+	transitions := s.epochs.transitions
+	if len(transitions) == 0 || !s.isMemberRemovedIn(s.epochs.network.GetCurrentEpoch()) {
 		return protocol.Checkpoint{}, false
 	}
 	return transitions[len(transitions)-1].Certificate.Checkpoint, true
+}
+
+func (s *Service) isMemberRemovedIn(epoch *protocol.Epoch) bool {
+	return int(s.Self) < len(epoch.Members) && epoch.Members[s.State.GetSelf()].State == protocol.MemberRemoved
 }
