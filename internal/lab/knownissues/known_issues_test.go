@@ -35,9 +35,6 @@ func listTestedIssues(t *testing.T) (names []string) {
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, cell := range issueCellPattern.FindAllStringSubmatch(section, -1) {
 		tested, _, _ := strings.Cut(cell[1], "No test:")
-		if strings.Contains(tested, "(no test)") {
-			continue
-		}
 		for _, match := range issueNamePattern.FindAllStringSubmatch(tested, -1) {
 			names = append(names, match[1])
 		}
