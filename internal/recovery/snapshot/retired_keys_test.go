@@ -102,6 +102,15 @@ func checkRetiredKeysCannotAttestASnapshot(t *testing.T) {
 	}
 }
 
+// The tests of a join pass without this, because the other signers attest a later snapshot.
+func TestOffersOfRetiredKeysAreNotCounted(t *testing.T) {
+	t.Parallel()
+	joiner := startRetiredAttesters(t).startNode(testJoiner, vfs.NewMem())
+	offers := joiner.collectLatestOffers(t.Context())
+	require.Len(t, offers, testSignerCount)
+	require.Equal(t, 2, joiner.epochs.countOffers(offers, 0).validCount)
+}
+
 // The joining signer and the two retired keys would be a quorum of epoch 1.
 func TestJoinWaitsWhileOnlyRetiredKeysRespond(t *testing.T) {
 	t.Parallel()
