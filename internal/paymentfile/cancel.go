@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -35,7 +36,8 @@ func CancelPayments(ctx context.Context, node Node, data []byte, options Options
 	// A barrier becomes final no earlier than the rows in transit, so they are cancelled before it. The list after it is
 	// complete, and reports any error that lasts.
 	early, _ := listUnfinishedIDs(ctx, attemptReader{node: optimisticNode{node}, network: &network}, data, options)
-	if cancellation.Results, err = cancelIDs(ctx, node, early.ids); err != nil {
+	var storedExpiries []time.Time
+	if cancellation.Results, storedExpiries, err = cancelIDs(ctx, node, early.ids); err != nil {
 		return cancellation, err
 	} else if err := passBarrier(ctx, node); err != nil {
 		return cancellation, err
@@ -44,15 +46,16 @@ func CancelPayments(ctx context.Context, node Node, data []byte, options Options
 	if err != nil {
 		return cancellation, err
 	}
-	isHandled := map[string]bool{}
-	for _, result := range cancellation.Results {
+	isHandled, isUnsentRetry := map[string]bool{}, map[string]bool{}
+	for index, result := range cancellation.Results {
 		isHandled[result.ID] = true
-		// An outdated checkpoint can hide an earlier cancellation of the ID, and a retry since.
-		if isCancelled(result.Operation) && network.Reference.IsCurrent {
-			isHandled[result.RetryID] = true
+		// Even a current checkpoint can hide an earlier cancellation of the ID, and a retry since. That entry has another expiry.
+		isOwn := !storedExpiries[index].IsZero() && result.ExpiresAt.Equal(storedExpiries[index])
+		if isCancelled(result.Operation) && network.Reference.IsCurrent && isOwn {
+			isUnsentRetry[result.RetryID] = true
 		}
 	}
-	results, err := cancelIDs(ctx, node, slices.DeleteFunc(late.ids, func(id string) bool { return isHandled[id] }))
+	results, _, err := cancelIDs(ctx, node, slices.DeleteFunc(late.ids, func(id string) bool { return isHandled[id] || isUnsentRetry[id] }))
 	cancellation.Results = append(cancellation.Results, results...)
 	wasPaid := map[string]bool{}
 	for _, payment := range early.payments {
@@ -125,20 +128,23 @@ func listUnfinishedIDs(ctx context.Context, reader attemptReader, data []byte, o
 }
 
 // cancelIDs returns once each of ids has a final entry. It stores every cancellation before it waits for one.
-func cancelIDs(ctx context.Context, node Node, ids []string) ([]client.Result, error) {
-	results := make([]client.Result, len(ids))
+// storedExpiries has the expiry of each cancellation that was in transit then, and otherwise the zero time.
+func cancelIDs(ctx context.Context, node Node, ids []string) (results []client.Result, storedExpiries []time.Time, _ error) {
+	results, storedExpiries = make([]client.Result, len(ids)), make([]time.Time, len(ids))
 	for _, shouldWait := range []bool{false, true} {
 		options := client.Options{Wait: shouldWait, SkipDecisions: true, OmitMemos: true}
 		err := runConcurrently(ctx, submissionConcurrency, len(ids), func(ctx context.Context, index int) error {
 			outcome, err := node.CancelOperation(ctx, client.CancellationRequest{ID: ids[index]}, options)
-			results[index].Operation = &outcome
+			if results[index].Operation = &outcome; !shouldWait && isInTransit(outcome.Status) {
+				storedExpiries[index] = outcome.ExpiresAt
+			}
 			return err
 		})
 		if err != nil {
-			return nil, fmt.Errorf("not all of %d IDs are known to be cancelled: %w", len(ids), err)
+			return nil, nil, fmt.Errorf("not all of %d IDs are known to be cancelled: %w", len(ids), err)
 		}
 	}
-	return results, nil
+	return results, storedExpiries, nil
 }
 
 // waitForCancellations returns errConcurrentRun once the cancellations that p has seen in transit have entries, or nil if

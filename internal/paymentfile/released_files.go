@@ -193,7 +193,7 @@ func (h *referenceHistory) listReleasedRetryIDs() (ids []string) {
 // stopReleasedCommands precedes each manifest. It cancels the retries that an earlier release may have in transit. It also puts
 // a note under the content ID of the first row, since the commands of all three releases refuse a file if such an ID is used.
 func (h *referenceHistory) stopReleasedCommands(ctx context.Context, file *File) error {
-	outcomes, err := cancelIDs(ctx, h.reader.node, h.listReleasedRetryIDs())
+	outcomes, _, err := cancelIDs(ctx, h.reader.node, h.listReleasedRetryIDs())
 	if err != nil {
 		return err
 	} else if slices.ContainsFunc(outcomes, func(outcome client.Result) bool { return !isCancelled(outcome.Operation) }) {

@@ -100,8 +100,9 @@ func (h *history) indexLastAttempts() map[string]int {
 func (p *Plan) exemptOwnRow(payment *client.EqualPayment, indexesByID map[string]int) bool {
 	check, earlier := p.requests[payment.Index].DuplicateCheck, p.history.payments[payment.Index].all
 	ownIndex, isOwn := indexesByID[payment.ID]
-	// The file can have lost the row of a payment that was no obstacle to the first attempt.
-	precedesAttempt := len(earlier) > 0 && hasPassedLedgerCheck(earlier[0]) && !payment.Time.After(earlier[0].Time)
+	// The file can have lost the row of a payment that was no obstacle to the first attempt. A payment that may be separate is
+	// left to repeatsFile, since the command of release 0.4.0 sent that attempt without comparing it.
+	precedesAttempt := !payment.MayBeSeparate && len(earlier) > 0 && hasPassedLedgerCheck(earlier[0]) && !payment.Time.After(earlier[0].Time)
 	switch {
 	case payment.HasStatedID && (isOwn || precedesAttempt), isOwn && check.AllowsEqualPayments:
 		p.exemptPayment(payment)

@@ -289,3 +289,37 @@ func TestSeparatePaymentDoesNotHideARepeatedReference(t *testing.T) {
 	expectOutput(t, "account usd", "Balance: 999997.00 USD")
 	expectOutput(t, newExportCommand(t, "1")+" --reference March", "final")
 }
+
+func TestCancellationAtALaggingNodeFindsThePaidRetryOfACancelledRow(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	send := newExportCommand(t, "1")
+	expectOutput(t, send+" --cancel", "DS02")
+	require.Equal(t, "final", formatStatuses(runFile(t, send+" --retry-rejected")))
+	hideEntries(t, ledger, 0, "/v1/barriers")
+	expectError(t, send+" --cancel", "paid or reserved before their cancellation")
+}
+
+// Release 0.4.0 sent both files without comparing them, as these requests without an origin do.
+func TestRetryOfAnUncheckedExportIsRefused(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	var send string
+	for _, expectedStatus := range []client.Status{client.StatusFinal, client.StatusRejected} {
+		content := "id,debit_account,creditor,credit_account,amount,currency\n"
+		for _, amount := range []string{"400000", "400001"} {
+			transfer := client.TransferRequest{
+				ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: amount, Currency: "USD", DuplicateCheck: &client.DuplicateCheck{},
+			}
+			operation, err := ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{Wait: true})
+			require.NoError(t, err)
+			require.Equal(t, expectedStatus, operation.Status)
+			content += fmt.Sprintf("%s,usd,member-001,usd,%s,USD\n", transfer.ID, amount)
+		}
+		send = newFileCommand(t, content)
+	}
+	expectOutput(t, "account issue usd --amount 900000 --currency USD", "Status: final")
+	expectError(t, send+" --retry-rejected", "it equals payment")
+}
