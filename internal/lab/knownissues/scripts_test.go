@@ -66,6 +66,7 @@ func TestKnownIssuesOfRealProcessesStillShow(t *testing.T) {
 	environment := []string{
 		"LINDQVIST_SOURCE=" + sourceDirectory, "LINDQVIST_BIN=" + programDirectory,
 		"LINDQVIST_RELEASED_BIN=" + filepath.Dir(oldestProgram), "LINDQVIST_PREVIOUS_BIN=" + filepath.Dir(previousProgram),
+		"LINDQVIST_V4_BIN=" + filepath.Dir(testtier.RequireRelease(t, "0.4.0")),
 	}
 	for _, name := range listTestedIssues(t) {
 		if hasGoReproducer(name) {
