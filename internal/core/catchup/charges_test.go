@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -108,4 +109,19 @@ func TestCitingMemberPaysOnceTheProducersBackfillBudgetIsEmpty(t *testing.T) {
 	if d.trySpendBackfill(d.now, &pendingBlock{header: header, chargedPeer: producer}) || !d.trySpendBackfill(d.now, &pendingBlock{header: header, chargedPeer: citingMember}) {
 		t.Errorf("expected a download on the budget of member %d only", citingMember)
 	}
+}
+
+func TestAbsentSignersGetNoFirstRequestForAnOldBlock(t *testing.T) {
+	const citingMember = 2
+	d := newPullDriver()
+	signers := d.Network.GetCurrentEpoch().Signers
+	absent := slices.DeleteFunc(slices.Clone(signers), func(signer protocol.MemberIndex) bool { return signer%3 != 1 })
+	d.SetAbsentSigners(absent)
+	citing := d.addWithheldBlocks(20, time.Minute, citingMember)
+	d.expectAccepted(t, citing, 10*time.Second, func(peer protocol.MemberIndex, _ protocol.Hash) bool {
+		if slices.Contains(absent, peer) {
+			t.Errorf("absent signer %d got a request", peer)
+		}
+		return true
+	})
 }

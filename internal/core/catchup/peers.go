@@ -76,11 +76,20 @@ func (p *peerSelector) isAbsent(member protocol.MemberIndex) bool {
 	return slices.Contains(p.absentSigners, member)
 }
 
+// getAbsencePenalty ranks an absent signer behind the others, since each request that it ignores costs seconds.
+func (p *peerSelector) getAbsencePenalty(member protocol.MemberIndex) time.Duration {
+	if p.isAbsent(member) {
+		return maxPeerBackoff
+	}
+	return 0
+}
+
 // chooseLive returns a random live member of candidates, or else a live holder, a live peer, or any other peer.
 func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.MemberIndex {
 	const maxDrawCount = 16
-	for range min(maxDrawCount, 4*len(candidates)) {
-		if member := candidates[p.random.IntN(len(candidates))]; p.isLive(member) {
+	drawCount := min(maxDrawCount, 4*len(candidates))
+	for drawIndex := range drawCount { // The first half of the draws passes over absent signers.
+		if member := candidates[p.random.IntN(len(candidates))]; p.isLive(member) && (2*drawIndex >= drawCount || !p.isAbsent(member)) {
 			return member
 		}
 	}
@@ -165,7 +174,7 @@ func (p *peerSelector) rankPeers(isForHistory bool) {
 	getPenalty := func(member protocol.MemberIndex) time.Duration {
 		var penalty time.Duration
 		if !isForHistory {
-			penalty = regionDistances[epoch.Members[member].Region].Round(50 * time.Millisecond)
+			penalty = regionDistances[epoch.Members[member].Region].Round(50*time.Millisecond) + p.getAbsencePenalty(member)
 		} else if epoch.HasRole(member) {
 			penalty = minPeerBackoff
 		}
@@ -182,7 +191,7 @@ func (p *peerSelector) rankPeers(isForHistory bool) {
 func (p *peerSelector) compareDeliveryTimes(a, b protocol.MemberIndex) int {
 	getDeliveryTime := func(member protocol.MemberIndex) time.Duration {
 		state := p.getState(member)
-		return p.getRoundTripTime(member) + state.getFailurePenalty() + time.Duration(state.inFlightBytes)*time.Second/assumedBytesPerSecond
+		return p.getRoundTripTime(member) + p.getAbsencePenalty(member) + state.getFailurePenalty() + time.Duration(state.inFlightBytes)*time.Second/assumedBytesPerSecond
 	}
 	return cmp.Compare(getDeliveryTime(a), getDeliveryTime(b))
 }

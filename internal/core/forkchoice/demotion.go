@@ -92,21 +92,22 @@ func (s *Selector) UpdateDemotions(state State) {
 }
 
 // selectDemotedProducers returns no more producers than can be Byzantine. Load and packet loss make every producer's blocks late,
-// so a count must be over twice that of the worst producer that cannot be Byzantine. An absent signer stays demoted below that.
+// so a count must be over twice that of the worst producer that cannot be Byzantine. If most can be, one late block of an
+// absent signer suffices: the few honest producers carry all the load, so their blocks are late too.
 func (s *Selector) selectDemotedProducers(epoch *protocol.Epoch) []protocol.MemberIndex {
 	getCount := func(producer protocol.MemberIndex) int { return s.demotion.records[producer].lateBlockCount }
 	producers := slices.SortedFunc(slices.Values(epoch.Producers), func(a, b protocol.MemberIndex) int { return cmp.Compare(getCount(b), getCount(a)) })
 	faultyCount := epoch.GetMaxFaultyProducerCount(0)
 	minCount := 2*getCount(producers[faultyCount]) + 1
-	var kept, added []protocol.MemberIndex
+	var absent, others []protocol.MemberIndex
 	for _, producer := range producers {
-		if getCount(producer) > 0 && s.schedule.IsDemoted(producer) && slices.Contains(s.demotion.absentSigners, producer) {
-			kept = append(kept, producer)
+		if getCount(producer) > 0 && epoch.MayHaveFaultyProducerMajority() && slices.Contains(s.demotion.absentSigners, producer) {
+			absent = append(absent, producer)
 		} else if getCount(producer) >= max(minCount, s.getMinLateBlockCount(epoch, producer)) {
-			added = append(added, producer)
+			others = append(others, producer)
 		}
 	}
-	demoted := append(kept, added...)
+	demoted := append(absent, others...)
 	return demoted[:min(len(demoted), faultyCount)]
 }
 
