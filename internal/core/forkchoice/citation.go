@@ -35,7 +35,7 @@ func (s *Selector) NewCitationCheck(state State, slot protocol.Slot) func(*dag.B
 			return false
 		case supported != nil && includesBlock(supported, block): // Signers prefer nothing but its descendants.
 			return true
-		case s.schedule.IsDemoted(block.Producer):
+		case s.isPassedOver(block.Producer):
 			return countHolders(voterReports, block) >= state.Epoch.Quorum
 		case !s.schedule.IsOverdue && (block.Slot >= previousSlot || age < state.scaleDelayBound(acknowledgmentDelayPercent)):
 			return true

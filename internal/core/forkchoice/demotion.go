@@ -12,7 +12,7 @@ import (
 
 // Coordination bounds the delay that withheld blocks cause, but is slow. So a node demotes the producers whose blocks
 // repeatedly reach a quorum late, and then rarely needs to coordinate. It decides that alone, from what it receives anyway.
-// Finality never depends on it: a demotion lapses, and any block can get a vote while finality is overdue (journal/decisions/consensus/acknowledged-citations.md).
+// Finality never depends on it: a demotion lapses, and a nominated block always gets a vote (journal/decisions/consensus/acknowledged-citations.md).
 const (
 	// A block is late at a signer that lacks it lateBlockPercent of Δ after its production.
 	lateBlockPercent = 250
@@ -39,8 +39,8 @@ type demotionState struct {
 }
 
 type latenessRecord struct {
-	lateBlockCount int
-	lastSlot       protocol.Slot
+	lateBlockCount      int
+	firstSlot, lastSlot protocol.Slot
 }
 
 // RecordFinalization records which signers vote.
@@ -67,7 +67,7 @@ func (s *Selector) GetAbsentSigners() []protocol.MemberIndex { return s.demotion
 func (s *Selector) RecordLateBlock(now time.Time, turn protocol.Turn) {
 	record, isKnown := s.demotion.records[turn.Producer]
 	if turn.Slot > record.lastSlot && (isKnown || now.Sub(s.demotion.overdueAt).Abs() < demotionDuration) {
-		s.demotion.records[turn.Producer] = latenessRecord{min(record.lateBlockCount+1, maxLateBlockCount), turn.Slot}
+		s.demotion.records[turn.Producer] = latenessRecord{min(record.lateBlockCount+1, maxLateBlockCount), cmp.Or(record.firstSlot, turn.Slot), turn.Slot}
 	}
 }
 
@@ -92,32 +92,31 @@ func (s *Selector) UpdateDemotions(state State) {
 }
 
 // selectDemotedProducers returns no more producers than can be Byzantine. Load and packet loss make every producer's blocks late,
-// so a count must be over twice that of the worst producer that cannot be Byzantine. If most can be, one late block of an
-// absent signer suffices: the few honest producers carry all the load, so their blocks are late too.
+// so a count must be over twice that of the worst producer that cannot be Byzantine.
 func (s *Selector) selectDemotedProducers(epoch *protocol.Epoch) []protocol.MemberIndex {
 	getCount := func(producer protocol.MemberIndex) int { return s.demotion.records[producer].lateBlockCount }
 	producers := slices.SortedFunc(slices.Values(epoch.Producers), func(a, b protocol.MemberIndex) int { return cmp.Compare(getCount(b), getCount(a)) })
 	faultyCount := epoch.GetMaxFaultyProducerCount(0)
-	minCount := 2*getCount(producers[faultyCount]) + 1
-	var absent, others []protocol.MemberIndex
+	minCount, maxVoterCount := 2*getCount(producers[faultyCount])+1, faultyCount
+	if epoch.MayHaveFaultyProducerMajority() { // Timely Byzantine blocks could otherwise get every honest producer demoted.
+		maxVoterCount = (len(producers) - faultyCount) / 2
+	}
+	var nonVoters, voters []protocol.MemberIndex
 	for _, producer := range producers {
-		if getCount(producer) > 0 && epoch.MayHaveFaultyProducerMajority() && slices.Contains(s.demotion.absentSigners, producer) {
-			absent = append(absent, producer)
-		} else if getCount(producer) >= max(minCount, s.getMinLateBlockCount(epoch, producer)) {
-			others = append(others, producer)
+		if s.withholdsVotes(producer) && (getCount(producer) >= minCount || slices.Contains(s.demotion.absentSigners, producer)) {
+			nonVoters = append(nonVoters, producer)
+		} else if getCount(producer) >= max(minCount, MinLateBlockCount) && len(voters) < maxVoterCount {
+			voters = append(voters, producer)
 		}
 	}
-	demoted := append(absent, others...)
+	demoted := append(nonVoters, voters...)
 	return demoted[:min(len(demoted), faultyCount)]
 }
 
-// getMinLateBlockCount is 1 for a producer that has not voted since its late block, if most producers can be Byzantine. In a second
-// rotation they would withhold blocks of twice the size.
-func (s *Selector) getMinLateBlockCount(epoch *protocol.Epoch, producer protocol.MemberIndex) int {
-	if epoch.MayHaveFaultyProducerMajority() && s.demotion.votedSlots[producer] < s.demotion.records[producer].lastSlot {
-		return 1
-	}
-	return MinLateBlockCount
+// withholdsVotes reports whether producer has signed no finalization since its first late block, if most producers can be Byzantine.
+// One late block then demotes it, also while finality is overdue: in a second rotation such a majority would withhold blocks of twice the size.
+func (s *Selector) withholdsVotes(producer protocol.MemberIndex) bool {
+	return s.demotion.votedSlots[producer] < s.demotion.records[producer].firstSlot && s.Network.GetCurrentEpoch().MayHaveFaultyProducerMajority()
 }
 
 // GetLapseTime returns how long a count of lateBlockCount lasts after the last late block.
@@ -159,5 +158,5 @@ func (s *Selector) recordBlocksThatVotersLack(state State) {
 
 // isPassedOver reports whether the blocks of producer lose every tie, and are neither awaited nor candidates for a vote.
 func (s *Selector) isPassedOver(producer protocol.MemberIndex) bool {
-	return !s.schedule.IsOverdue && s.schedule.IsDemoted(producer)
+	return s.schedule.IsDemoted(producer) && (!s.schedule.IsOverdue || s.withholdsVotes(producer))
 }

@@ -58,6 +58,17 @@ func TestFaultyMajorityOfProducersIsDemotedUnlessItVotes(t *testing.T) {
 	require.Equal(t, epoch.Producers[:faultyProducerCount-1], f.listDemotedProducers(), "the honest producers are late once too")
 }
 
+func TestTimelyLiarsGetAtMostHalfOfTheHonestVotersDemoted(t *testing.T) {
+	f := newDefaultLayoutFixture(t)
+	f.demotion.overdueAt = f.state.Now
+	for _, signer := range f.state.Epoch.Signers {
+		f.demotion.votedSlots[signer] = 20
+	}
+	honest := f.state.Epoch.Producers[faultyProducerCount:]
+	f.recordLateBlocks(MinLateBlockCount, honest...)
+	require.Len(t, f.listDemotedProducers(), len(honest)/2)
+}
+
 func TestBlocksThatHonestProducersDoNotCiteBlockNoPreference(t *testing.T) {
 	for _, isDemoted := range []bool{false, true} {
 		f := newCoordinatingFixture(t)
@@ -82,6 +93,8 @@ func TestDemotedBlockIsCitableOnlyInThePastOfTheSupportedBlockWhileFinalityIsOve
 	demoted := f.addBlock(1, 0, 0, f.genesis)
 	merging := f.addBlock(2, 1, 0, f.addBlock(1, 1, 0, f.genesis), demoted)
 	f.schedule.SetDemotedProducers([]protocol.MemberIndex{demoted.Producer})
+	f.demotion.records[demoted.Producer] = latenessRecord{1, 1, 1}
+	f.Network = newDefaultLayoutFixture(t).Network
 	f.state.Now = f.Network.GetSlotTime(10)
 	require.False(t, f.NewCitationCheck(f.state, 10)(demoted), "no voter lists it")
 	for signer := range protocol.MemberIndex(f.state.Epoch.Quorum - 1) {
