@@ -23,3 +23,15 @@
 
 **Tests.** `TestSignerVotesRegularlyUntilAQuorumHasTimedOut`, `TestFarSignerJoinsTheTurnsOfMoreThanAThird`, `TestByzantineNoticeDoesNotLengthenTheTurns` and `TestEarlierNotarizationIsFinalizedOnlyAfterTheVoteOfTheTurn`.
 In the reproducer, finality resumed after 4.6, 5.7 and 5.5 s.
+
+## In the simulator
+
+The slowest transfer, in seconds, with 16 signers on `wan`, over five seeds. `exact_quorum_test.go` has these cases.
+
+| Case | Before | After |
+|---|---|---|
+| A third crashed, one signer with 1.2 s of jitter, another paused for 6 s | 7.6 to 10.7, and once 25.2 with refusals | 8.8 to 10.2 |
+| A third crashed, three signers stopped for 1.0 to 1.6 s at a time | 5.2 to 6.9 | 4.8 to 6.8 |
+| All links fail for 4 s in every 10 s (`flapping-links-exceed-limit`, with datagrams) | 7.8 to 8.3 | 7.6 to 9.0 |
+
+A signer that raises only its own Δ (`bridging-signer-raises-delay-bound`) now follows the others' turns. `slow-under-faults-at-scale` was not run on real nodes.

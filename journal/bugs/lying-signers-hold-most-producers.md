@@ -1,0 +1,75 @@
+# Bug: lying-signers-hold-most-producers
+
+**Found by** an independent tester (a model), testing under stress. **Partly fixed:** see [what is left](#what-is-left).
+
+**Symptom.** The fault bound counts signers, so with 100 signers and 50 producers, 33 liars can be two thirds of the producers. With 4 liars among 7 producers and 13 signers, transfers waited up to 51 s and were then refused.
+The lab had never selected the liars that way. `simulate --attack-from-producers` now does.
+
+**Cause.** Every defense took a median or a third of the producers for honest. The liars therefore set the threshold for a demotion, the link delay, Δ, the stride and the block limit, and could make routers refuse.
+
+## The fix
+
+`Epoch.GetMaxFaultyProducerCount` is the number of signers that can be faulty, up to two thirds of the producers. Where that is under half of them, the medians are unchanged.
+
+| Rule | Now |
+|---|---|
+| Link delay, reported queue delay, quota notices, trimmed load | They need more producers than that count. A producer without a connection and without a recent block uses up the count, so crashes hide no overload. |
+| Δ, stride, a router's block timeout | The median is capped by a value that the liars cannot raise. |
+| Block limit | An honest producer uses, and a node relays, only the growth that an honest producer supports. |
+| Start of the counts of late blocks | It follows the network's Δ. Large blocks raised the Δ for blocks, so that finality lagged for 10 s without being overdue. |
+| Demotion of a producer that has signed no finalization since its first late block | One late block suffices, up to the whole count. Its blocks lose also while finality is overdue. |
+| Demotion of a voter | Two late blocks, as before, and at most half as many as must be honest. |
+| Citation | The past of the supported block is always citable. |
+| Fetching | Absent signers are asked last. Each request that they ignored cost 3 s. |
+
+## Measurements
+
+The p99 of the worst 10 s, in seconds, simulated on `harsh` with 1% loss at 8,000 transfers/s. All liars are producers.
+
+| Behavior | 22 signers, before; seed 1 | 100 signers, bounds alone; seed 1 | 100 signers, all rules; seed 2 |
+|---|---|---|---|
+| `two-majorities` | 23.5, refusals | 15.1 | 7.1 |
+| `unreported-large` | 23.0, refusals | 14.5 | 8.9 |
+| `submitters` | 13.3 | 7.7 | 7.3 |
+| `boundary-listed` | 15.6 | 15.7 | 8.0 |
+| `boundary-echoed` | | 18.1 | 8.3 |
+| `echoed-threshold` | | | 9.1 |
+| `timely-large` | | | 10.8 |
+| `false-region-voting-large` | | | **17.2** |
+
+"Bounds alone" are the first three rows of the rules, and the count as the demotion's threshold.
+
+With the lab's usual third, `boundary-listed` at 100 signers fell from 15.7 and 13.6 s to 5.2 and 4.1 s (seeds 88001 and 88002). That was `boundary-listed-at-100-signers`.
+
+## What failed
+
+Means are over five attacks and four seeds at 34 signers, starting from 11.6 s.
+
+- Counting late blocks at all times, but demoting only after overdue finality: 11.1. Demoting at any time gave 9.2, but changes healthy networks. One late block with the earlier start gave 8.0.
+- Starting the coordination by the network's Δ: no gain beyond that, and it would coordinate in every overload.
+- One late block for every producer. The liars drop the honest producers' shards, which got half of those demoted.
+- A threshold relative to the worst honest producer, alone. One late honest block ended all 33 demotions at once.
+- Citing no demoted block while finality is overdue, in every layout. Signers then agreed on a block that no producer would extend, and an existing test took 13.2 s.
+- Demoting up to the whole count among the voters. Timely liars got every honest producer demoted, and `false-region-voting-large` took up to 44 s, against 17 s before any fix.
+- Counting the signers of notarizations as voters: 13.0 against 8.3 on another set, since the liars complete notarizations.
+
+## What is left
+
+- **Liars that vote are not stopped.** `false-region-voting-large` takes 17.2 s at 100 signers, and 12 to 19 s at 22 signers with 5% loss. The liars deny every block, so a citation needs every honest signer, while one region lacks their large blocks.
+  With every signer a producer it takes 5.6 s at 100 signers. That is the ceremony's default, and the manual now advises it. Any other attack can add timely votes, so expect more such cases.
+- At 22 signers with 5% loss, two more of 32 runs exceeded 12 s: `timely-large` with 12.5, and `echoed-threshold` with 14.0 and refusals.
+- If the liars' blocks are not merged, the honest third cannot raise the block limit, and carries about 9,000 transfers/s of 500 bytes (calculated).
+- Liars can lower the stride, and a layout in which more than two thirds of the producers can be faulty has no bound.
+
+**Cost.** Where most producers can be faulty, blocks grow only once two thirds of the running producers fill them, and an overload needs as many reports. That includes 100 signers with 50 producers, and was not measured at full size.
+A block of release 0.4.0 that uses more than twice that growth is fetched instead of broadcast.
+
+**Tests.** `TestLyingSignersThatAreMostProducersKeepThePromisedLatency`, `TestHonestGrowthNeedsMoreProducersThanCanBeByzantine`, `TestAbsentSignersGetNoFirstRequestForAnOldBlock`, and `faulty_majority_test.go` in `forkchoice` and `submission`.
+
+## Rule for version 5
+
+A lying majority can still make a block of 8 MiB *valid* (`lying-producers-raise-block-limit`), and have it notarized with the votes of a third of the honest signers. To end that:
+
+Let F be `GetMaxFaultyProducerCount(0)` of the anchor's epoch, and H the number of producers less F. List, in ascending order, the growth that each producer with a block in the window supports, with 0 for small blocks.
+If the list has H values or more, replace each later value by the H-th. Then apply the growth rule to the list. That is `DAG.ComputeHonestGrowthPercent`, which honest nodes already follow. It changes nothing where under half of the producers can be faulty.
+A rule that lets fewer producers raise the limit beside crashed ones must keep this cap.
