@@ -120,6 +120,11 @@ func (h *referenceHistory) addRows(rowCount int) []string {
 
 // loadRows extends h.rows to rowCount.
 func (h *referenceHistory) loadRows(ctx context.Context, rowCount int) error {
+	if hasEarlierRun := h.last != nil || hasAttempt(h.rows); hasEarlierRun {
+		if err := reserveRows(ctx, rowCount); err != nil {
+			return err
+		}
+	}
 	loadedCount := len(h.rows)
 	ids := h.addRows(rowCount)
 	return h.reader.visitKnownIDs(ctx, ids, func(ctx context.Context, offset int, first *client.Operation) error {

@@ -23,6 +23,6 @@ Counting `TxInf` in the text would miss UTF-16. The charge of one message is cap
 
 **Cost.** One token can have about 260,000 items in large requests at once. A message with many short tags is charged about twice as much while it is parsed.
 
-**Left.** A file cancellation and a message that repeats a reference read that reference's earlier rows without a charge.
+**Later.** [Headers, unread bodies and a reference's earlier rows](uncharged-request-memory.md) still had no charge.
 
 **Tests.** `TestEmptyItemsUseUpTheMemoryBudget`, `TestBodyIsChargedForItsArrays`, `TestMessageIsChargedForItsTransactions`.

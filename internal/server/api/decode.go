@@ -170,7 +170,8 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 	memory := getMeteredBody(request)
 	buffers := memory.budget.newReservation(request)
 	defer buffers.setSize(0)
-	if err := buffers.growRequestToSize(bulkBufferMemoryBytes); err != nil {
+	// The body is unread while the request waits for a CPU permit. The buffers have the priority of a small request.
+	if err := buffers.growRequestToSize(min(bulkBufferMemoryBytes+estimateReceiveBufferMemory(request), maxItemBodyBytes)); err != nil {
 		return err
 	}
 	var heldBytes int64

@@ -116,6 +116,9 @@ func (s *server) reportResult(writer http.ResponseWriter, request *http.Request,
 // dispatchRequest applies what every route shares: the token, the parameter names and the budget. It returns
 // a refusal. An admitted request holds its part of the budget until the client has room for its response.
 func (s *server) dispatchRequest(writer *httpserver.BoundedWriter, request *http.Request, route *route) (err error) {
+	if request.ProtoMajor == 2 && !route.hasRequestBody() {
+		request.Body.Close() // net/http would buffer it while the handler waits.
+	}
 	var token *tokenstore.Token
 	if strings.HasPrefix(request.URL.Path, "/v1") {
 		if request, err = s.authorizeRequest(writer, request, route); err != nil {
@@ -170,8 +173,20 @@ func (s *server) dispatchRequest(writer *httpserver.BoundedWriter, request *http
 	return nil
 }
 
+// hasRequestBody reports whether the handler of r reads a JSON, protobuf or XML body.
+func (r *route) hasRequestBody() bool {
+	return r.request != nil || (r.method == http.MethodPost && len(r.otherMediaTypes) > 0)
+}
+
 // callHandler takes a nil token outside /v1.
 func (s *server) callHandler(writer http.ResponseWriter, request *http.Request, route *route, token *tokenstore.Token) error {
+	if sizeBytes := estimateHeaderMemory(request); sizeBytes > 0 {
+		headers := s.newReservation(request)
+		defer headers.setSize(0)
+		if err := headers.growRequestToSize(sizeBytes); err != nil {
+			return err
+		}
+	}
 	if request.Method == http.MethodPost {
 		body := s.meterBody(writer, request)
 		defer body.setSize(0)

@@ -36,6 +36,9 @@ const (
 	transactionMemoryBytes = 3 << 10
 	// messageMemoryFactor is the memory of a message's plan and report per byte of the message (journal/decisions/api/iso20022.md).
 	messageMemoryFactor = 6
+	// headerFieldMemoryBytes covers one header field beyond the first unchargedHeaderFieldCount, which the limit on requests covers.
+	headerFieldMemoryBytes    = 160
+	unchargedHeaderFieldCount = 64
 	// maxMessageMemoryBytes keeps every message within the limit of a token.
 	maxMessageMemoryBytes = messageMemoryFactor * client.MaxMessageSizeBytes
 )
@@ -105,6 +108,39 @@ func (r *memoryReservation) setSizeLocked(sizeBytes int64) {
 		delete(r.budget.tokenMemoryBytes, r.token)
 	}
 	r.sizeBytes = sizeBytes
+}
+
+// messageMemory is the reservation for the plan of a message.
+type messageMemory struct {
+	memoryReservation
+	// earlierRowCount is the number of rows that the plan has read from earlier runs of its reference. It can exceed the message's own.
+	earlierRowCount int
+}
+
+// reserveRows is a paymentfile.RowReserver.
+func (m *messageMemory) reserveRows(rowCount int) error {
+	m.earlierRowCount = rowCount
+	return m.growRequestToSize(estimatePlanMemory(nil, rowCount))
+}
+
+// estimateHeaderMemory returns the charge for the header fields and the declared trailers of request.
+func estimateHeaderMemory(request *http.Request) int64 {
+	fieldCount := len(request.Trailer)
+	for _, values := range request.Header {
+		fieldCount += len(values)
+	}
+	return headerFieldMemoryBytes * int64(max(0, fieldCount-unchargedHeaderFieldCount))
+}
+
+// estimateReceiveBufferMemory returns how much of the body of request net/http can buffer while the handler does not read.
+func estimateReceiveBufferMemory(request *http.Request) int64 {
+	switch {
+	case request.ProtoMajor != 2:
+		return 0
+	case request.ContentLength < 0:
+		return httpserver.HTTP2StreamWindowSizeBytes
+	}
+	return min(request.ContentLength, httpserver.HTTP2StreamWindowSizeBytes)
 }
 
 // estimateJSONMemory bounds the decoded size of the arrays in data.

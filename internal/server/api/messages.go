@@ -91,12 +91,13 @@ func (s *submissionService) submitMessage(writer http.ResponseWriter, request *h
 	if err != nil {
 		return err
 	}
-	memory := s.newReservation(request)
+	memory := &messageMemory{memoryReservation: s.newReservation(request)}
 	defer memory.setSize(0)
+	request = request.WithContext(paymentfile.WithRowReserver(request.Context(), memory.reserveRows))
 	node := &localNode{submissionService: s, request: request}
 	planCtx, release := newRevocableContext(request)
 	defer release() // Plan.Send can build the plan again.
-	plan, err := node.planMessage(planCtx, data, options, &memory)
+	plan, err := node.planMessage(planCtx, data, options, memory)
 	if invalid, isInvalid := errors.AsType[*paymentfile.InvalidFileError](err); isInvalid && invalid.IsRejected() {
 		return s.writeReport(writer, http.StatusOK, invalid.WriteReport)
 	} else if err != nil {
@@ -121,7 +122,13 @@ func (s *submissionService) cancelFile(writer http.ResponseWriter, request *http
 		return err
 	}
 	node := &localNode{submissionService: s, request: request, deadline: time.Now().Add(defaultWaitTimeout)}
-	cancellation, err := paymentfile.CancelPayments(request.Context(), ownFileNode{node}, nil, paymentfile.Options{Reference: body.Reference})
+	reservation := s.newCancellationReservation(request)
+	defer reservation.releaseRows()
+	if err := reservation.reserveRows(0); err != nil {
+		return err
+	}
+	ctx := paymentfile.WithRowReserver(request.Context(), reservation.reserveRows)
+	cancellation, err := paymentfile.CancelPayments(ctx, ownFileNode{node}, nil, paymentfile.Options{Reference: body.Reference})
 	if errors.Is(err, errWaitEnded) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
 	} else if err != nil {
@@ -131,7 +138,7 @@ func (s *submissionService) cancelFile(writer http.ResponseWriter, request *http
 }
 
 // planMessage gives a large message the memory limit of a bulk request and the CPU share of a history read.
-func (n *localNode) planMessage(ctx context.Context, data []byte, options paymentfile.Options, memory *memoryReservation) (plan *paymentfile.Plan, err error) {
+func (n *localNode) planMessage(ctx context.Context, data []byte, options paymentfile.Options, memory *messageMemory) (plan *paymentfile.Plan, err error) {
 	parsingBytes := estimateParsingMemory(data)
 	if parsingBytes > messageMemoryFactor*maxOperationBodyBytes {
 		options.RunStep = func(step func() error) error { return n.historyWorkers.RunStep(ctx, step) }
@@ -142,7 +149,7 @@ func (n *localNode) planMessage(ctx context.Context, data []byte, options paymen
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), err) // The cause of a node's restart is no defect of the message.
 	}
-	planBytes := estimatePlanMemory(data, len(plan.Results))
+	planBytes := estimatePlanMemory(data, max(len(plan.Results), memory.earlierRowCount))
 	if err := memory.growRequestToSize(planBytes); err != nil {
 		return nil, err
 	}

@@ -94,7 +94,9 @@ func (s *submissionService) checkRequester(token *tokenstore.Token, key protocol
 		}
 		encoded = charge.Credential
 	}
-	if credential, err := protocol.DecodeCredential(encoded); err != nil || credential.NameHash != token.GetCredential().NameHash {
+	if encoded == nil {
+		return newOwnershipError(token, "%s operation %s, which names no token, as those of the root token and of releases before 0.4.0 do", verb, key.ID)
+	} else if credential, err := protocol.DecodeCredential(encoded); err != nil || credential.NameHash != token.GetCredential().NameHash {
 		return newOwnershipError(token, "%s operation %s, which it has not requested", verb, key.ID)
 	}
 	return nil

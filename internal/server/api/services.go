@@ -38,6 +38,8 @@ type revocationService struct {
 type submissionService struct {
 	revocationService
 	denialLogLimiters sync.Map // From *tokenstore.Token, which is nil for an unknown one, to *rate.Limiter.
+	// cancellationRows has a *semaphore.Weighted for each token that has cancelled a file.
+	cancellationRows sync.Map
 	// permitQueues has a *cpuscheduler.Scheduler for each token that has sent a list.
 	permitQueues          sync.Map
 	batchVerifier         batchVerifier

@@ -22,6 +22,8 @@ const (
 	ReadTimeout = time.Minute
 	// MaxWaitTimeout limits how long a handler may wait before it responds.
 	MaxWaitTimeout = 10 * time.Minute
+	// HTTP2StreamWindowSizeBytes is how much of a body the server buffers ahead of its handler.
+	HTTP2StreamWindowSizeBytes = http2WindowSizeBytes / 2
 
 	readHeaderTimeout  = 10 * time.Second
 	idleTimeout        = 2 * time.Minute
@@ -95,7 +97,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 			MaxReadFrameSize:              maxHTTP2FrameSizeBytes,
 			MaxConcurrentStreams:          maxHTTP2StreamCount,
 			MaxReceiveBufferPerConnection: http2WindowSizeBytes,
-			MaxReceiveBufferPerStream:     http2WindowSizeBytes / 2,
+			MaxReceiveBufferPerStream:     HTTP2StreamWindowSizeBytes,
 		},
 	}
 	server.Protocols.SetHTTP1(true)

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/server/httpserver"
+)
+
+type closeRecorder struct {
+	io.Reader
+	isClosed bool
+}
+
+func (r *closeRecorder) Close() error {
+	r.isClosed = true
+	return nil
+}
+
+func TestHTTP2BodyIsDiscardedBeforeAHandlerThatDoesNotReadIt(t *testing.T) {
+	s := newServer(Config{}, newBudget(nil, httpserver.MaxConnectionCount))
+	s.Tokens = openTokenStore(t)
+	expectedByID := map[string]bool{"passBarrier": true, "getTransfer": true, "submitMessage": false, "submitTransfer": false, "submitTransfers": false}
+	actualByID := map[string]bool{}
+	for _, route := range s.listRoutes() {
+		if _, isExpected := expectedByID[route.id]; isExpected {
+			body := &closeRecorder{Reader: strings.NewReader("{}")}
+			request := httptest.NewRequest(route.method, "/?unknown=1", body)
+			request.ProtoMajor = 2
+			require.Error(t, s.dispatchRequest(httpserver.WrapWriter(httptest.NewRecorder(), request), request, &route))
+			actualByID[route.id] = body.isClosed
+		}
+	}
+	require.Equal(t, expectedByID, actualByID)
+}
+
+func TestHeaderFieldsAreChargedWhileTheHandlerRuns(t *testing.T) {
+	s := newServer(Config{}, newBudget(nil, httpserver.MaxConnectionCount))
+	measureHeldBytes := func(fieldCount int) (heldBytes int64) {
+		request := httptest.NewRequest(http.MethodGet, "/", nil)
+		for index := range fieldCount {
+			request.Header.Set(fmt.Sprint(index), "")
+		}
+		require.NoError(t, s.callHandler(httptest.NewRecorder(), request, &route{handle: func(http.ResponseWriter, *http.Request) error {
+			heldBytes = s.memoryBytes.Load()
+			return nil
+		}}, nil))
+		return heldBytes
+	}
+	require.Zero(t, measureHeldBytes(30))
+	require.Greater(t, measureHeldBytes(4000), int64(400_000))
+	require.Zero(t, s.memoryBytes.Load())
+}
+
+func TestListIsChargedForItsHTTP2ReceiveBuffer(t *testing.T) {
+	const paddingBytes = 800_000
+	b := newBudget(nil, httpserver.MaxConnectionCount)
+	request := newMeteredRequest(b, "application/json", `{"transfers":[{}`+strings.Repeat(" ", paddingBytes)+"]}")
+	request.ProtoMajor = 2
+	var heldBytes int64
+	require.NoError(t, decodeBulk(httptest.NewRecorder(), request, "transfers", func(*client.TransferRequest, error) { heldBytes = b.memoryBytes.Load() }))
+	require.Greater(t, heldBytes, int64(paddingBytes))
+}

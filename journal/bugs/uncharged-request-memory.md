@@ -1,0 +1,34 @@
+# Headers, unread bodies and earlier rows exhausted a node's memory
+
+**Found by** an independent tester (a model), testing the fixes of the API's memory budget.
+
+**Symptom.** A token that may pay 1 USD took its node beyond 2 GiB. The table has the peak resident size in MiB, of one run each without a memory cap. A run stops at 2,600.
+
+| Requests | Before | After |
+|---|---|---|
+| 3,000 waiting look-ups over HTTP/2, each with a body of 1 MB | 2,632 | 600 |
+| 6,000 barriers over HTTP/2, each with such a body | 2,067 | 626 |
+| 7,000 waiting look-ups over HTTP/1.1, each with 4,100 empty header fields | 2,618 | 1,156 |
+| 2,000 cancellations of one file of 20,000 rows | 2,604 | 612 |
+| 3,000 messages of one transaction under that file's reference | 1,598 | 499 |
+| 6,000 lists over HTTP/2 that wait for a CPU permit | 1,175 | 774 |
+
+**Cause.** The budget charged only what a handler read from the body. `net/http` buffers 1 MiB of each HTTP/2 stream ahead of the handler, and keeps the header map until it returns.
+A reference's manifest, not the request, decides how many rows are read.
+
+**Fix.**
+
+- A route without a body closes an HTTP/2 body at once, and a list is charged for its receive buffer.
+- Each header field or declared trailer beyond 64 costs 160 bytes.
+- `paymentfile.RowReserver` reports the rows of earlier runs before they are read. A message is charged for them as for its own. The file cancellations of one token share 100,000 rows.
+
+**Rejected.** Charging a cancellation to the token's memory would refuse it while the large message that it should stop is in progress.
+Refusing many header fields with 431 would add an error for requests that work today.
+
+**Cost.** A token's 101st concurrent file cancellation gets 429, as does a second one beside that of the largest file. About 160 lists of 1 MB or of unknown length can be uploading over HTTP/2 for each token.
+
+**Left.** Headers that are still arriving precede the handler and need no token. 16,000 connections with 4,100 fields each gave 1,842 MiB.
+Look-ups of 150 IDs with their memos have no CPU share: beside 17,500 of them, another token completed 5 payments in 25 s instead of about 45.
+
+**Tests.** `TestHTTP2BodyIsDiscardedBeforeAHandlerThatDoesNotReadIt`, `TestListIsChargedForItsHTTP2ReceiveBuffer`, `TestHeaderFieldsAreChargedWhileTheHandlerRuns`,
+`TestEarlierRowsOfAReferenceAreReservedBeforeTheyAreRead`, `TestFileCancellationsOfOneTokenAreBounded`, and the script `check-uncharged-memory.py`.
