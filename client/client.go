@@ -80,7 +80,7 @@ type Config struct {
 	// and ledger pages fail over too. It is off because another member could then invent payments. Turn
 	// it on only for nodes of the same operator. See journal/decisions/api/failover-verification.md.
 	TrustsFailoverNodes bool
-	// HTTPClient defaults to NewHTTPClient(nil).
+	// HTTPClient defaults to NewHTTPClient(nil). Probes, and with SecondaryNodes all requests, use copies of its *http.Transport.
 	HTTPClient *http.Client
 	// MaxAttemptCount limits consecutive failed attempts at one request. The default is 8, and 1
 	// disables retries.
@@ -99,7 +99,7 @@ type Client struct {
 	endpoints       []Endpoint // The member's own node is first.
 	ownNodes        *ownNodes  // Replaces the first endpoint, unless nil.
 	httpClient      *http.Client
-	probeClient     *http.Client // Has connections of its own, if httpClient has an *http.Transport.
+	probeClient     *http.Client // Has its own connections, since over HTTP/2 a probe would wait behind a large body on a slow link.
 	maxAttemptCount int
 	requestTimeout  time.Duration
 	coalescers      map[coalescerKey]*coalescer
@@ -141,7 +141,10 @@ func New(config Config) (*Client, error) {
 	if client.httpClient == nil {
 		client.httpClient = NewHTTPClient(nil)
 	}
-	client.probeClient = newProbeClient(client.httpClient)
+	client.probeClient, _ = cloneHTTPClient(client.httpClient)
+	if client.ownNodes != nil {
+		client.httpClient = withFrequentPings(client.httpClient)
+	}
 	if !config.DisablesCoalescing {
 		client.coalescers = newCoalescers(client)
 	}
@@ -164,16 +167,6 @@ func NewHTTPClient(tlsConfig *tls.Config) *http.Client {
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-}
-
-// newProbeClient returns a copy of httpClient without its connections. Over HTTP/2, a probe would otherwise wait behind a
-// large body on a slow link, and the node would seem to lag.
-func newProbeClient(httpClient *http.Client) *http.Client {
-	probeClient := *httpClient
-	if transport, isStandard := cmp.Or(httpClient.Transport, http.DefaultTransport).(*http.Transport); isStandard {
-		probeClient.Transport = transport.Clone()
-	}
-	return &probeClient
 }
 
 // request is one API call. Every call is idempotent.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -119,4 +120,30 @@ func TestProbeDoesNotWaitBehindARequestOnOneHTTP2Connection(t *testing.T) {
 	endpoint := client.Endpoint{URL: server.URL}
 	node := must(client.New(client.Config{Node: endpoint, SecondaryNodes: []client.Endpoint{endpoint}, HTTPClient: server.Client()}))
 	must(node.SubmitTransfer(t.Context(), newTransfer(""), wait))
+}
+
+func TestCallLeavesASilentConnectionWhoseNodePassesItsProbes(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set(client.CheckpointSlotHeader, "7")
+		fmt.Fprint(writer, "{}")
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	transport := server.Client().Transport.(*http.Transport) // It sends no pings.
+	var first atomic.Pointer[silentConnection]
+	transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		socket, err := net.Dial(network, address)
+		connection := &silentConnection{Conn: socket}
+		first.CompareAndSwap(nil, connection)
+		return connection, err
+	}
+	endpoint := client.Endpoint{URL: server.URL}
+	node := must(client.New(client.Config{Node: endpoint, SecondaryNodes: []client.Endpoint{endpoint}, HTTPClient: server.Client()}))
+	must(node.GetStatus(t.Context()))
+	first.Load().isSilent.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	must(node.GetStatus(ctx))
 }

@@ -8,6 +8,8 @@
 
 **Fix.** Probes have their own connections, as they always had over HTTP/1.1.
 
-**Cost.** One more connection per node. A dead connection of the requests is now found by its pings, within 15 s, and no longer by a probe. A custom `RoundTripper` cannot be copied, and still shares its connections.
+**Cost.** One more connection per node. A dead connection of the requests is now found by its pings (`probe-hides-dead-connection.md`). A custom `RoundTripper` cannot be copied, and still shares its connections.
 
 **Test.** `TestProbeDoesNotWaitBehindARequestOnOneHTTP2Connection`. The reproducer passes.
+
+**Left.** At 4 Mbit/s, some runs still cancel the request once, although no ping fails. The probes cross the same full queue, so a lost packet probably delays one beyond 700 ms.
