@@ -197,7 +197,7 @@ func (s *submissionService) writeResults(writer http.ResponseWriter, request *ht
 	stream.appendResults(len(results), func(index int) client.Result {
 		err := results[index].Err
 		if err == nil {
-			operation, err = s.describeCurrentState(results[index].State, options.omitMemos)
+			operation, err = s.describeSubmittedState(results[index].State, sealedMemo{}, options.omitMemos)
 		}
 		if err != nil {
 			return client.Result{Error: s.recordProblem(err)}

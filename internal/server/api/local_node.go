@@ -143,7 +143,7 @@ func (n *localNode) submitItems(ctx context.Context, itemCount int, options clie
 		var operation client.Operation
 		if result.Err == nil {
 			n.waitForDecision(ctx, result.State, bulk.options)
-			operation, result.Err = n.describeCurrentState(result.State, options.OmitMemos)
+			operation, result.Err = n.describeSubmittedState(result.State, sealedMemo{}, options.OmitMemos)
 		}
 		if result.Err != nil {
 			results[index].Error = n.convertToProblem(bulk.readiness.replaceStaleError(result.Err))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
@@ -25,4 +26,18 @@ func TestNodeWithoutTheNewestMemoKeyLeavesMemosToItsMembersOtherNode(t *testing.
 		require.Equal(t, http.StatusServiceUnavailable, sendRequest(node, http.MethodGet, path, "").status, path)
 	}
 	require.Equal(t, http.StatusOK, sendRequest(node, http.MethodGet, "/v1/transfers?omit_memos=true", "").status)
+}
+
+func TestNodeWithoutTheNewestMemoKeyReportsTheTransfersThatItPays(t *testing.T) {
+	t.Parallel()
+	fixture := protocoltest.NewFixture(4, 4, 4)
+	keys := &fixture.Genesis.Configuration.Members[0].Keys
+	keys.Memo = slices.Concat(keys.Memo, protocoltest.NewMember(99).Keys.Memo)
+	ledger := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), fixture)
+	ledger.StartFinalizing()
+	for _, result := range must(ledger.Nodes[0].Client.SubmitTransfers(t.Context(), newTransfers(2, "invoice"), wait)) {
+		require.Nil(t, result.Error)
+		require.Equal(t, client.StatusFinal, result.Status)
+		require.True(t, result.IsMemoUnreadable)
+	}
 }

@@ -29,7 +29,12 @@ func newSealedMemo(item any, operation *protocol.Operation) sealedMemo {
 // describeSubmittedState is describeCurrentState for the response to a submission.
 func (s *submissionService) describeSubmittedState(state outbox.State, sealed sealedMemo, omitMemo bool) (client.Operation, error) {
 	if omitMemo || sealed.plaintext == "" || !bytes.Equal(sealed.envelope, state.Operation.Memo) {
-		return s.describeCurrentState(state, omitMemo)
+		description, err := s.describeCurrentState(state, omitMemo)
+		if !omitMemo && client.HasCode(err, client.CodeUnavailable) { // The node lacks the memo key, but has not refused the operation.
+			description, err = s.describeCurrentState(state, true)
+			description.IsMemoUnreadable = true
+		}
+		return description, err
 	}
 	description, err := s.describeCurrentState(state, true)
 	description.Memo, description.Payment = sealed.plaintext, iso20022.DecodeDetails(sealed.plaintext)
