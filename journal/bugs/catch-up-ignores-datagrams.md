@@ -16,6 +16,7 @@
 
 **Cost.** History shares a path's rate with live blocks, which pass it for 1.6 s. The tester measured a p99 of 2.7 instead of 1.9 s at the other nodes on 200 Mbit/s. A far source without a role costs one more connection.
 
-**Left.** Backfill, the archive and snapshots stay on TCP. Requests still assume 1 MB/s per peer, which matters with [blocked UDP](blocked-udp-with-loss.md) and without BBR.
+**Left.** Backfill, the archive and snapshots stay on TCP. Snapshot chunks were moved and moved back, unmeasured: a datagram message is dropped after 10 s, and a download of 34 chunks at once needs longer on 20 Mbit/s.
+Requests still assume 1 MB/s per peer, which matters with [blocked UDP](blocked-udp-with-loss.md) and without BBR.
 
 **Tests.** `TestFarPeerGetsAllowedTypesAsDatagrams`, which had asserted the old behavior, `TestHistoryOpensADatagramSessionWithoutAWarmLane` and `TestUnacknowledgedHistoryReturnsToItsOwnLane`.
