@@ -28,7 +28,7 @@ const (
 var reproducers = map[string]reproducer{
 	"blocked-udp-with-loss": {
 		seedCount: 12, findViolation: findSlowInterval,
-		newConfig: selectAttack("boundary-echoed", simulator.Scenario{MemberCount: 25, LossPercent: 3, IsTCPOnly: true}),
+		newConfig: selectAttack("boundary-echoed", simulator.Scenario{MemberCount: 25, LossPercent: 1, IsTCPOnly: true}),
 	},
 	"large-attack-fills-slow-links": {
 		seedCount: 6, findViolation: findSlowInterval,

@@ -70,7 +70,8 @@ func TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency(t *testing.T) {
 func TestBlocksThatOneRegionLacksKeepThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	requirePromisedLatency(t, Scenario{Name: "byzantine", Behaviors: []string{"unreported-large"}, MemberCount: 10, TransfersPerSecond: 20_000}, 4*time.Second)
+	scenario := Scenario{Name: "byzantine", Behaviors: []string{"unreported-large"}, MemberCount: 10, TransfersPerSecond: 20_000}
+	runOnEachTransport(t, scenario, func(t *testing.T, scenario Scenario) { requirePromisedLatency(t, scenario, 4*time.Second) })
 }
 
 func TestAttacksOnManyProducersKeepThePromisedLatencyFromTheirOnset(t *testing.T) {
