@@ -12,6 +12,6 @@ Found by an independent tester (a model), testing the known issues. The reproduc
 
 **Cost.** One more key per staged payment.
 
-**Left.** The gap stays, so listings, events and new IDs are as before. A transfer that was not paid, is reserved, or is of version 1 keeps its unknown outcome.
+**Left.** The gap stays, so listings, events and new IDs are as before. A transfer that was not paid, is reserved, or is of version 1 keeps its unknown outcome. So does one whose creditor has since skipped a part of the ledger that no node holds, because it then lacks the audit path in the current ledger size. A response with its stored proof and certificate would close that.
 
 **Tests.** `TestCreditorProvesAPaymentInAGapThatNoNodeHolds`. The oracle of the state store's tests now expects staged payments to be held.

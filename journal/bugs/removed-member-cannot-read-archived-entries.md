@@ -6,7 +6,7 @@ Found by an independent tester (a model), testing the archive and recovery. The 
 
 **Cause.** A removed node could request only blocks, which the signers had pruned. Any later snapshot would disclose the ledger after its removal.
 
-**Fix.** Each signer takes a snapshot at the checkpoint that removes a member, without the IDs, and keeps the last 8 in `snapshots/removals/`. A removed node is offered only that snapshot and the epochs up to it. It installs it, keeps its peers while it has a gap, and backfills its entries in the ledger size of the removal, beyond which the servers refuse. Pruning keeps the frontier of each epoch's end for those proofs. The node then serves its ledger as complete. Without such a snapshot it still learns of its removal, says so, and stays `syncing`.
+**Fix.** Each signer takes a snapshot at the checkpoint that removes a member, without the IDs, and keeps the last 8 in `snapshots/removals/`. A removed node is offered only that snapshot, [if it asks for it](removed-node-of-release-4-denies-payment.md), and the epochs up to it. It installs it, keeps its peers while it has a gap, and backfills its entries in the ledger size of the removal, beyond which the servers refuse. Pruning keeps the frontier of each epoch's end for those proofs. The node then serves its ledger as complete. Without such a snapshot it still learns of its removal, says so, and stays `syncing`.
 
 **Rejected.** Serving only the entries leaves the head, and so the balances and the outbox, at the old checkpoint. Computing the state from archived entries would miss the keyed records, and download the whole ledger.
 
