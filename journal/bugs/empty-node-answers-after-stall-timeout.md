@@ -15,6 +15,8 @@ A restored backup did the same, and every guard that tests for `syncing` lapsed.
 
 A node whose ledger is not continuous still gets there in a stall, once more than a third of the signers report that they vote and hold no later checkpoint. One of them is honest, and the others are too few for a quorum.
 
+A second tester (a model) restored a backup and moved the node's intact `votes/` beside it. That looked like a directory of an earlier release, and the node served the backup's balance. So `restore` now writes the file too.
+
 **Rejected.**
 
 - Always `syncing` without a new checkpoint. The closing of a dead ledger restarts its nodes and then exports from them, and a read-only ledger never gets a checkpoint.
@@ -22,6 +24,6 @@ A node whose ledger is not continuous still gets there in a stall, once more tha
 - No way out. Four tests read a restored backup or an old disk on an isolated node, as an operator would after the network's end. `override-recovery` now permits that, and those tests use it.
 
 **Cost.** A node with a replaced disk refuses reads for a whole stall if it is connected to at most a third of the signers, as a plain member of a large network is. One new file, which earlier releases ignore.
-Not noticed: a copy of a 0.4.0 directory at its first start with this release, and an image of the whole machine.
+Not noticed: a copy of a 0.4.0 directory at its first start with this release, an image of the whole machine, and a rollback in place at a node that does not vote. The runbook forbids old images.
 
 **Tests.** `TestOnlyAContinuousLedgerIsServedAfterARestartWithoutPeers`, `TestEmptyNodeServesAStalledLedgerThatAThirdOfTheSignersConfirm`.

@@ -74,7 +74,11 @@ func Restore(ctx context.Context, config Config, archive io.Reader) (summary Res
 	if err := startRestore(directory); err != nil {
 		return summary, err
 	}
-	if summary, err = extractArchive(ctx, config, archive); err != nil {
+	if summary, err = extractArchive(ctx, config, archive); err == nil {
+		// Without the record, a directory with an intact vote log counts as one that an earlier release has kept current.
+		err = writeContinuityRecord(vfs.Default, directory, continuityBehind)
+	}
+	if err != nil {
 		if removalErr := removeData(directory); removalErr != nil {
 			return summary, errors.Join(err, removalErr)
 		}

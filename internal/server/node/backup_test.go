@@ -62,8 +62,8 @@ func TestRestoreKeepsNoVoteLogAndNoPartialResult(t *testing.T) {
 	if err := Run(t.Context(), config); err == nil || !strings.Contains(err.Error(), "interrupted restore") {
 		t.Fatalf("start after an interrupted restore: error %v", err)
 	}
-	requireRestore(bytes.NewReader(archive), "", blocksDirectoryName, identityFileName, outboxDirectoryName)
-	requireRestore(bytes.NewReader(archive), "never overwritten", blocksDirectoryName, identityFileName, outboxDirectoryName)
+	requireRestore(bytes.NewReader(archive), "", blocksDirectoryName, continuityFileName, identityFileName, outboxDirectoryName)
+	requireRestore(bytes.NewReader(archive), "never overwritten", blocksDirectoryName, continuityFileName, identityFileName, outboxDirectoryName)
 }
 
 func TestOutboxIsRestoredOnlyUnderEveryPaymentKey(t *testing.T) {

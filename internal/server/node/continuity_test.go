@@ -1,6 +1,9 @@
 package node
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,6 +33,10 @@ func (c *testCluster) restartUntilStallTimeout(config Config) (state client.Node
 func TestOnlyAContinuousLedgerIsServedAfterARestartWithoutPeers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, nil)
+	stream, err := c.nodes[testPlainMember].OpenBackup(t.Context())
+	require.NoError(t, err)
+	archive, err := io.ReadAll(stream)
+	require.NoError(t, errors.Join(err, stream.Close()))
 	for _, running := range c.nodes {
 		running.stopNode()
 	}
@@ -55,6 +62,13 @@ func TestOnlyAContinuousLedgerIsServedAfterARestartWithoutPeers(t *testing.T) {
 	state, err = c.restartUntilStallTimeout(replaced)
 	require.Equal(t, client.NodeStalled, state)
 	require.NoError(t, err)
+	replaced.DataDirectory, replaced.TokensDirectory = t.TempDir(), original.TokensDirectory
+	_, err = Restore(t.Context(), replaced, bytes.NewReader(archive))
+	require.NoError(t, err)
+	originalVotes, movedVotes := filepath.Join(original.DataDirectory, votesDirectoryName), filepath.Join(replaced.DataDirectory, votesDirectoryName)
+	require.NoError(t, os.Rename(originalVotes, movedVotes))
+	requireSyncing("backup with the intact vote log", replaced)
+	require.NoError(t, os.Rename(movedVotes, originalVotes))
 	require.NoError(t, os.RemoveAll(filepath.Join(original.DataDirectory, stateDirectoryName)))
 	require.NoError(t, os.RemoveAll(filepath.Join(original.DataDirectory, blocksDirectoryName)))
 	requireSyncing("without state", original)
