@@ -11,3 +11,5 @@
 **Cost.** A retry needs a flag if several of its rows, and at least half, equal payments of other files. So does the retry of a file that needed one. A payment under the same `MsgId` is still exempt.
 
 **Test.** `TestRetryOfAnUncheckedExportIsRefused`.
+
+The cost was [removed](retry-of-separate-rows-is-refused.md) for the attempts of later commands.

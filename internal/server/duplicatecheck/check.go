@@ -35,6 +35,8 @@ type Payment struct {
 	MayBeSeparate bool
 	// IsUnpaid marks an attempt under another stated ID that refuses nothing, but can show that a file is repeated.
 	IsUnpaid bool
+	// exemptRetryIDs has the retry IDs of the later attempts that passed this payment, if it may be separate.
+	exemptRetryIDs map[protocol.OperationID]bool
 }
 
 // Check checks the operations of one request against one checkpoint. It is not safe for concurrent use.

@@ -84,6 +84,9 @@ func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbui
 	if q.allowsEqual {
 		err = nil // The statement covers the payments that the node cannot compare.
 	}
+	if payment != nil && payment.exemptRetryIDs[transfer.ID] {
+		payment = nil
+	}
 	if (payment == nil || payment.IsUnpaid) && err == nil {
 		fingerprint.CheckedSlot = c.head.Checkpoint.Slot
 	}
@@ -182,7 +185,7 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 	isLatest, hasPassedEarlierID := true, false
 	var latestSeparate *Payment
-	separateCount := 0
+	separateCount, exemptRetryIDs := 0, map[protocol.OperationID]bool{}
 	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys(messageID)...) {
 		if err != nil {
 			return nil, err
@@ -197,6 +200,9 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		fingerprint, hasOrigin := earlier.GetFingerprint()
 		hasPassedEarlierID = hasPassedEarlierID || earlier.ID == s.earlierID
 		mayBeOldRow := !hasOrigin && s.store.MayPredateVersion4(entry.Slot)
+		if s.searchesStatedIDs && latestSeparate == nil && hasPassedFileCheck(entry.Outcome, fingerprint.Origin) {
+			exemptRetryIDs[protocol.DeriveRetryID(earlier.ID)] = true
+		}
 		switch isOwnOrigin := hasOrigin && fingerprint.Origin == s.origin && s.origin != (protocol.Origin{}); {
 		case s.allowsEqual && s.isExempt(entry.Slot):
 			return latestSeparate, nil
@@ -229,6 +235,9 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		}
 		payment.HasOrigin, payment.HasStatedID = hasOrigin, s.searchesStatedIDs
 		payment.MayBeSeparate = s.searchesStatedIDs && messageID == "" && !hasSameReference(s.origin, fingerprint.Origin)
+		if payment.MayBeSeparate && payment.Position == entry.Position { // A retry of entry can be later than those attempts.
+			payment.exemptRetryIDs = exemptRetryIDs
+		}
 		// An earlier release took each spelling of a reference for another file, so a rerun of its files, or by its command, has no age limit.
 		mayBeOldFile := mayBeOldRow && isLatest && s.isDerived()
 		mayBeOldRerun := s.isReleasedCommand && isDerivedOrigin(fingerprint.Origin)
@@ -246,6 +255,13 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		break
 	}
 	return latestSeparate, nil
+}
+
+// hasPassedFileCheck reports whether an attempt with a stated ID has passed the plan's and execution's checks for equal payments, and
+// can be unpaid. The command of release 0.4.0 compares no stated IDs, and states no origin.
+func hasPassedFileCheck(outcome protocol.Outcome, origin protocol.Origin) bool {
+	return origin != (protocol.Origin{}) &&
+		(outcome == protocol.OutcomeInsufficientFunds || outcome == protocol.OutcomeAccountClosed || outcome == protocol.OutcomeReserved)
 }
 
 // hasSameRemittance reports whether two memos of pacs.008 transactions have one RmtInf, or cannot be compared.

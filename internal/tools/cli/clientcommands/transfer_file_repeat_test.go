@@ -106,6 +106,32 @@ func TestRowWithAnIDIsRetriedAfterItsEqualRowWasDeleted(t *testing.T) {
 	require.Equal(t, "final", formatStatuses(runFile(t, newFileCommand(t, lines[0]+lines[2])+" --retry-rejected")))
 }
 
+func TestRetryPassesTheEqualPaymentsThatItsAttemptPassed(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	formatCommand := func(lines ...string) string {
+		return "transfer --retry-rejected --file " + writeFile(t, "export.csv", []byte(strings.Join(lines, "")))
+	}
+	lines := strings.SplitAfter(addIDs(formatRows("400000", "400000", "400000", "400000")), "\n")
+	require.Equal(t, "final final rejected/AM04 rejected/AM04", formatStatuses(runFile(t, formatCommand(lines...))))
+	retry := formatCommand(lines[0], lines[3], lines[4])
+	require.Equal(t, "rejected/AM04 rejected/AM04", formatStatuses(runFile(t, retry)))
+	expectOutput(t, "account issue usd --amount 900000 --currency USD", "Status: final")
+	expectError(t, newExportCommand(t, "400000 400000"), "it equals payment")
+	require.Equal(t, "final final", formatStatuses(runFile(t, retry)))
+}
+
+func TestRetryDoesNotPassTheEqualPaymentsAfterItsAttempt(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	expectOutput(t, newExportCommand(t, "900000"), "final")
+	send := newExportCommand(t, "200000 200001")
+	require.Equal(t, "rejected/AM04 rejected/AM04", formatStatuses(runFile(t, send)))
+	expectOutput(t, "account issue usd --amount 900000 --currency USD", "Status: final")
+	require.Equal(t, "final final", formatStatuses(runFile(t, newExportCommand(t, "200000 200001"))))
+	expectError(t, send+" --retry-rejected", "it equals payment")
+}
+
 func TestMessageWithNewUETRsIsRefusedUnderItsMessageID(t *testing.T) {
 	t.Parallel()
 	ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
