@@ -56,15 +56,19 @@ func (c *Core) settleContestedBlocks() {
 }
 
 // newCitationQuota returns the quota of an own block whose selected parent is the anchor block. A block that
-// fails isCitable exceeds it.
+// fails isCitable exceeds it. The past of the supported block is free: most signers hold it, and prefer nothing but its descendants.
 func (c *Core) newCitationQuota(now time.Time, epoch *protocol.Epoch, isCitable func(*dag.Block) bool) dag.Quota {
 	blockCount := min(max(len(epoch.Producers)/3, minCitedContestedCount), maxCitedContestedCount)
+	supported := c.selector.FindSupported(c.getForkChoiceState(now))
 	return dag.Quota{
 		Limit: dag.Totals{Blocks: uint64(blockCount), Bytes: catchup.MaxCitedEquivocationBytes},
 		GetCost: func(block *dag.Block) dag.Totals {
 			reason := c.contested[block]
 			if reason == reasonForgeableAnchor || !isCitable(block) {
 				return dag.Totals{Blocks: maxCitedContestedCount + 1}
+			}
+			if supported != nil && (block == supported || supported.HasInPast(block)) {
+				return dag.Totals{}
 			}
 			if reason == reasonEquivocation || (reason == reasonBackfill && c.mayEquivocate(now, block)) {
 				return dag.Totals{Blocks: 1, Bytes: uint64(block.BodySizeBytes)}

@@ -46,5 +46,5 @@ func TestLateBlocksForSomeSignersKeepThePromisedLatency(t *testing.T) {
 func TestEquivocationFloodKeepsThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	runAttackOnHarsh(t, "equivocation-flood", Scenario{MemberCount: 20, ProducerCount: 20, LossPercent: 5, Duration: 25 * time.Second}, 30003, 30010, 30012, 30020)
+	runAttackOnHarsh(t, "equivocation-flood", Scenario{MemberCount: 20, ProducerCount: 20, LossPercent: 5, Duration: 25 * time.Second}, 30003, 30010, 30012, 30020, 30031)
 }
