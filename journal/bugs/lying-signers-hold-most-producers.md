@@ -15,7 +15,6 @@ The lab had never selected the liars that way. `simulate --attack-from-producers
 |---|---|
 | Link delay, reported queue delay, quota notices, trimmed load | They need more producers than that count. A producer without a connection and without a recent block uses up the count, so crashes hide no overload. |
 | Δ, stride, a router's block timeout | The median is capped by a value that the liars cannot raise. |
-| Block limit | An honest producer uses, and a node relays, only the growth that an honest producer supports. |
 | Start of the counts of late blocks | It follows the network's Δ. Large blocks raised the Δ for blocks, so that finality lagged for 10 s without being overdue. |
 | Demotion of a producer that has signed no finalization since its first late block | One late block suffices, up to the whole count. Its blocks lose also while finality is overdue. |
 | Demotion of a voter | Two late blocks, as before, and at most half as many as must be honest. |
@@ -37,7 +36,8 @@ The p99 of the worst 10 s, in seconds, simulated on `harsh` with 1% loss at 8,00
 | `timely-large` | | | 10.8 |
 | `false-region-voting-large` | | | **17.2** |
 
-"Bounds alone" are the first three rows of the rules, and the count as the demotion's threshold.
+"Bounds alone" are the first two rows of the rules, and the count as the demotion's threshold. Both columns for 100 signers include the cap on growth that was later removed.
+Without it, `two-majorities` and `boundary-listed` are unchanged, `unreported-large` takes 9.8, and `timely-large` **13.8**.
 
 With the lab's usual third, `boundary-listed` at 100 signers fell from 15.7 and 13.6 s to 5.2 and 4.1 s (seeds 88001 and 88002). That was `boundary-listed-at-100-signers`.
 
@@ -51,25 +51,25 @@ Means are over five attacks and four seeds at 34 signers, starting from 11.6 s.
 - A threshold relative to the worst honest producer, alone. One late honest block ended all 33 demotions at once.
 - Citing no demoted block while finality is overdue, in every layout. Signers then agreed on a block that no producer would extend, and an existing test took 13.2 s.
 - Demoting up to the whole count among the voters. Timely liars got every honest producer demoted, and `false-region-voting-large` took up to 44 s, against 17 s before any fix.
+- Capping the block growth at what an honest producer supports. An independent tester (a model) showed that 17 of 50 producers, or 1 of 3, could then keep every block at the base limit with empty ones:
+  42,041 transfers of 2 KB were refused, which release 0.4.0 accepts. The simulator hid that, because it scales transfers to the limit.
 - Counting the signers of notarizations as voters: 13.0 against 8.3 on another set, since the liars complete notarizations.
 
 ## What is left
 
 - **Liars that vote are not stopped.** `false-region-voting-large` takes 17.2 s at 100 signers, and 12 to 19 s at 22 signers with 5% loss. The liars deny every block, so a citation needs every honest signer, while one region lacks their large blocks.
   With every signer a producer it takes 5.6 s at 100 signers. That is the ceremony's default, and the manual now advises it. Any other attack can add timely votes, so expect more such cases.
-- At 22 signers with 5% loss, two more of 32 runs exceeded 12 s: `timely-large` with 12.5, and `echoed-threshold` with 14.0 and refusals.
+- `timely-large` takes 13.8 s at 100 signers, with blocks that the liars have made grow.
+- At 22 signers with 5% loss and the cap, two more of 32 runs exceeded 12 s: `timely-large` with 12.5, and `echoed-threshold` with 14.0 and refusals.
 - If the liars' blocks are not merged, the honest third cannot raise the block limit, and carries about 9,000 transfers/s of 500 bytes (calculated).
-- Liars can lower the stride, and a layout in which more than two thirds of the producers can be faulty has no bound.
+- A third of the producers can now lower the stride, or suppress the reports of an overload, by stating low values. That was not measured.
+- A layout in which more than two thirds of the producers can be faulty has no bound.
 
-**Cost.** Where most producers can be faulty, blocks grow only once two thirds of the running producers fill them, and an overload needs as many reports. That includes 100 signers with 50 producers, and was not measured at full size.
-A block of release 0.4.0 that uses more than twice that growth is fetched instead of broadcast.
+**Cost.** Where most producers can be faulty, a reported overload needs up to two thirds of the producers. That includes 100 signers with 50 producers, and was not measured at full size.
 
-**Tests.** `TestLyingSignersThatAreMostProducersKeepThePromisedLatency`, `TestHonestGrowthNeedsMoreProducersThanCanBeByzantine`, `TestAbsentSignersGetNoFirstRequestForAnOldBlock`, and `faulty_majority_test.go` in `forkchoice` and `submission`.
+**Tests.** `TestLyingSignersThatAreMostProducersKeepThePromisedLatency`, `TestAbsentSignersGetNoFirstRequestForAnOldBlock`, and `faulty_majority_test.go` in `forkchoice` and `submission`.
 
 ## Rule for version 5
 
-A lying majority can still make a block of 8 MiB *valid* (`lying-producers-raise-block-limit`), and have it notarized with the votes of a third of the honest signers. To end that:
-
-Let F be `GetMaxFaultyProducerCount(0)` of the anchor's epoch, and H the number of producers less F. List, in ascending order, the growth that each producer with a block in the window supports, with 0 for small blocks.
-If the list has H values or more, replace each later value by the H-th. Then apply the growth rule to the list. That is `DAG.ComputeHonestGrowthPercent`, which honest nodes already follow. It changes nothing where under half of the producers can be faulty.
-A rule that lets fewer producers raise the limit beside crashed ones must keep this cap.
+None. A lying majority can still raise the block limit to 8 MiB (`lying-producers-raise-block-limit`). With a third of the producers honest, any threshold that the liars cannot reach is one that they can block,
+as the failed cap above shows. Only a threshold on the signers, or equal sets of signers and producers, avoids both.

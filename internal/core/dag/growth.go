@@ -15,26 +15,10 @@ const (
 	saturatedFactor = 4
 )
 
-// ComputeHonestGrowthPercent is ComputeGrowthPercent without the growth that only a Byzantine majority of the producers supports:
-// honestCount producers with smaller blocks prevent it. It is no rule of validity.
-func (dag *DAG) ComputeHonestGrowthPercent(anchor protocol.Anchor, slot protocol.Slot, honestCount int) int {
-	rule := dag.config.GetGrowthRule(anchor.View.Epoch)
-	percents := dag.listGrowthPercents(rule, anchor, slot)
-	for index := honestCount; index < len(percents); index++ {
-		percents[index] = percents[honestCount-1]
-	}
-	return selectGrowthPercent(rule, percents)
-}
-
 // ComputeGrowthPercent returns how far a block of slot with anchor may exceed the base limits of its epoch. The window
 // is at most one merge depth, so every node retains its blocks unless the block of slot is abandoned.
 func (dag *DAG) ComputeGrowthPercent(anchor protocol.Anchor, slot protocol.Slot) int {
 	rule := dag.config.GetGrowthRule(anchor.View.Epoch)
-	return selectGrowthPercent(rule, dag.listGrowthPercents(rule, anchor, slot))
-}
-
-// listGrowthPercents returns, in ascending order, the growth that each producer with a block in the window supports.
-func (dag *DAG) listGrowthPercents(rule protocol.GrowthRule, anchor protocol.Anchor, slot protocol.Slot) []int {
 	minSlot := subtractSlots(slot, min(rule.WindowSlots, dag.config.MergeDepthSlots))
 	percents := map[protocol.MemberIndex]int{}
 	countBlock := func(block *Block) {
@@ -42,8 +26,8 @@ func (dag *DAG) listGrowthPercents(rule protocol.GrowthRule, anchor protocol.Anc
 		sizePercent := limitPercent * int(block.BodySizeBytes) / rule.BaseLimits.SizeBytes
 		operationPercent := limitPercent * int(block.OperationCount) / rule.BaseLimits.OperationCount
 		percent := max(sizePercent, operationPercent) - 100
-		if block.Slot >= minSlot {
-			percents[block.Producer] = max(percents[block.Producer], percent)
+		if block.Slot >= minSlot && percent > percents[block.Producer] {
+			percents[block.Producer] = percent
 		}
 	}
 	for block := dag.GetBlock(anchor.Block); block != nil && block.Slot >= minSlot; block = block.SelectedParent {
@@ -52,13 +36,10 @@ func (dag *DAG) listGrowthPercents(rule protocol.GrowthRule, anchor protocol.Anc
 			countBlock(merged)
 		}
 	}
-	return slices.Sorted(maps.Values(percents))
-}
-
-func selectGrowthPercent(rule protocol.GrowthRule, sorted []int) int {
-	if len(sorted) < rule.QuorumCount {
+	if len(percents) < rule.QuorumCount {
 		return 0
 	}
+	sorted := slices.Sorted(maps.Values(percents))
 	growthPercent := sorted[len(sorted)-rule.QuorumCount]
 	if index := len(sorted) - rule.SupermajorityCount; rule.SupermajorityCount > 0 && index >= 0 && sorted[index] >= saturatedPercent {
 		growthPercent = max(growthPercent, min(saturatedFactor*(100+sorted[index])-100, rule.NominalPercent))

@@ -82,30 +82,3 @@ func TestASupermajorityOfFullBlocksRaisesTheLimitsInOneStep(t *testing.T) {
 		}
 	}
 }
-
-func TestHonestGrowthNeedsMoreProducersThanCanBeByzantine(t *testing.T) {
-	const honestCount = 2
-	for name, test := range map[string]struct {
-		sizesBytes      []uint32
-		expectedPercent int
-	}{
-		"a majority beside two small blocks": {[]uint32{1000, 1000, 1000, 600, 0}, 20},
-		"all but one":                        {[]uint32{1000, 1000, 1000, 1000, 0}, 100},
-		"a majority beside two crashes":      {[]uint32{1000, 1000, 1000}, 100},
-	} {
-		config := makeConfig(makeParameters(3, 10, 20), 100)
-		config.GetGrowthRule = func(uint32) protocol.GrowthRule {
-			return protocol.GrowthRule{BaseLimits: protocol.BlockLimits{SizeBytes: 1000, OperationCount: 100}, QuorumCount: 3, WindowSlots: 10}
-		}
-		f, parent := newFixture(t, config), "A"
-		var anchor protocol.Anchor
-		for index, sizeBytes := range test.sizesBytes {
-			header := f.makeHeader(fmt.Sprint(index+1), protocol.Slot(index+1), parent)
-			header.Producer, header.BodySizeBytes = protocol.MemberIndex(index), sizeBytes
-			parent, anchor.Block = getName(f.insertHeader(header)), header.Hash
-		}
-		if valid, actual := f.ComputeGrowthPercent(anchor, 6), f.ComputeHonestGrowthPercent(anchor, 6, honestCount); valid != 100 || actual != test.expectedPercent {
-			t.Errorf("%s: the valid growth is %d%% and the honest one %d%%, expected 100%% and %d%%", name, valid, actual, test.expectedPercent)
-		}
-	}
-}
