@@ -8,6 +8,7 @@ import (
 
 // failoverTurnDuration is how long a stream stays at one of several unverified nodes, whose heartbeats do not prove that
 // it withholds no event. It doubles after a turn that was too short to verify an event, so that slow links suffice too.
+// That event must have a receipt, since a node could otherwise lengthen its turns while the member has no event.
 const failoverTurnDuration = 6 * time.Second
 
 // failoverTurn ends a connection to an unverified node once the node has had its time and another one responds.
@@ -51,7 +52,7 @@ func (s *eventStream) finishTurn(ctx context.Context, err error) error {
 	if s.turn = nil; err == nil || errors.Is(err, errFailoverEnded) || !errors.Is(context.Cause(ctx), errFailoverTurnEnded) {
 		return err
 	}
-	if errors.Is(err, ErrUnverified) {
+	if errors.Is(err, ErrUnverified) && s.verifiers[s.endpointIndex].hasProvenEvent {
 		s.interruptedTurnCount++
 	}
 	s.endpointIndex = turn.successorIndex

@@ -40,6 +40,8 @@ type eventVerifier struct {
 	logFormat protocol.LogFormat
 	// separateDebit is the event that precedes the last result of verifyMessage, or nil.
 	separateDebit *Event
+	// hasProvenEvent is set once a receipt shows that the latest message is an event of the member from the cursor on.
+	hasProvenEvent bool
 }
 
 // resumeAt takes the stream's cursor, and returns the position at which the next connection starts.
@@ -54,7 +56,7 @@ func (v *eventVerifier) resumeAt(cursor memberevent.Cursor) uint64 {
 // nothing, so it leaves the cursor at previousCursor.
 func (v *eventVerifier) verifyMessage(ctx context.Context, message EventMessage, previousCursor string) (_ *Event, cursor string, _ error) {
 	claimed := message.Event
-	v.separateDebit = nil
+	v.separateDebit, v.hasProvenEvent = nil, false
 	if scanned, isValid := memberevent.ParseCursor(message.Cursor); isValid && claimed == nil {
 		v.scannedPosition = scanned.Position
 	}
@@ -89,7 +91,7 @@ func (v *eventVerifier) verifyEvent(ctx context.Context, claimed *Event) (*Event
 	if !isMember || !memberevent.IsEvent(proven.entry, member) || proven.Position < v.cursor.Position {
 		return nil, fmt.Errorf("the entry at position %d is no event of %s from position %d on", proven.Position, v.member, v.cursor.Position)
 	}
-	v.logFormat = proven.GetLogFormat()
+	v.logFormat, v.hasProvenEvent = proven.GetLogFormat(), true
 	prefix, err := proven.getLogPrefix()
 	if err == nil && proven.Position > v.cursor.Position {
 		err = v.verifySkippedEntries(ctx, member, prefix)

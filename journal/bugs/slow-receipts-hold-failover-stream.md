@@ -6,7 +6,7 @@
 
 **Cause.** The turn counted only the reads of the stream's body.
 
-**Fix.** One timer runs for the whole connection, and pauses only while the consumer has an event. It cancels the connection, and any verification, once another node responds. A turn that ended in a verification doubles the next turns until an event is delivered, so that an honest node on a slow link completes one.
+**Fix.** One timer runs for the whole connection, and pauses only while the consumer has an event. It cancels the connection, and any verification, once another node responds. A turn that ended in the verification of an event with a valid receipt doubles the next turns until an event is delivered, so that an honest node on a slow link completes one.
 
 **Cost.** None.
 
