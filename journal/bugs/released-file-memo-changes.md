@@ -11,3 +11,5 @@
 **Cost.** Such a memo has CR LF where that of a clean file has LF. After an unpaired quote in a title row, the reader treats CR CR LF as 0.4.0 did.
 
 **Test.** `TestCarriageReturnsInAQuotedCellAreThoseOfRelease040`.
+
+[Another kind of memo](released-memo-with-carriage-returns-pays-twice.md) still changed.

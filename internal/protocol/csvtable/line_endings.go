@@ -22,9 +22,11 @@ type lineEndingNormalizer struct {
 // one at the end of its first line or of most lines. Otherwise that character is a part of a cell.
 func newLineEndingNormalizer(start []byte) *lineEndingNormalizer {
 	normalizer := &lineEndingNormalizer{loneCarriageReturn: '\r'}
+	// Release 0.4.0 counts the carriage returns of CR LF too, and the memos that it has sent depend on the result.
+	hasManyCarriageReturns := bytes.Count(start, []byte("\r")) > 2*bytes.Count(start, []byte("\n"))
 	start, _, _ = transform.Bytes(normalizer, start) // Transform has no error of its own.
 	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
-	if bytes.Contains(firstLine, []byte("\r")) || bytes.Count(start, []byte("\r")) > 2*bytes.Count(start, []byte("\n")) {
+	if bytes.Contains(firstLine, []byte("\r")) || hasManyCarriageReturns {
 		normalizer.loneCarriageReturn = '\n'
 	}
 	normalizer.preservesQuotedText = true

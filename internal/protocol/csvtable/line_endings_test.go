@@ -30,3 +30,10 @@ func TestCarriageReturnsInAQuotedCellAreThoseOfRelease040(t *testing.T) {
 		require.Contains(t, fmt.Sprint(cells), "two \"\r\nlines", "%q", ending)
 	}
 }
+
+func TestManyLoneCarriageReturnsAreLineFeedsAsInRelease040(t *testing.T) {
+	row := "a,1,\"one\rtwo\rthree\"\r\n"
+	cells, err := readCells("credit_account,amount,memo\r\n" + row + row)
+	require.NoError(t, err)
+	require.Contains(t, fmt.Sprint(cells), "one\ntwo\nthree")
+}
