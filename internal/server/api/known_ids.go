@@ -1,10 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net/http"
 	"strings"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -12,29 +15,43 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
+// maxConcurrentIDListCount bounds the look-ups of ID lists that one token runs at once. Each can read and encode megabytes of memos.
+const maxConcurrentIDListCount = 16
+
 func (s *queryService) filterKnownIDs(writer http.ResponseWriter, request *http.Request) error {
+	document := acquireBuffer()
+	defer releaseBuffer(document)
+	contentType, err := s.encodeKnownIDs(document, request)
+	if err == nil {
+		writeBody(writer, http.StatusOK, contentType, document.Bytes())
+	}
+	return err
+}
+
+// encodeKnownIDs holds one of the token's idListPermits, so it must not wait for the client.
+func (s *queryService) encodeKnownIDs(document *bytes.Buffer, request *http.Request) (contentType []string, _ error) {
+	stored, _ := s.idListPermits.LoadOrStore(getToken(request), semaphore.NewWeighted(maxConcurrentIDListCount))
+	permits := stored.(*semaphore.Weighted)
+	if permits.Acquire(request.Context(), 1) != nil {
+		return nil, outbox.ErrInterrupted
+	}
+	defer permits.Release(1)
 	query := newQueryParser(request)
 	includesOperations := query.parseBool("include_operations")
 	if query.err != nil {
-		return query.err
+		return nil, query.err
 	}
 	known, states, err := s.findKnownIDs(strings.Split(query.Get("ids"), ","))
 	if err == nil && !includesOperations {
 		err = s.checkReleasedLookups(request, true, states...)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if includesOperations {
 		known.Operations = s.describeKnownStates(request.Context(), states, mayReadMemos(request))
 	}
-	document := acquireBuffer()
-	defer releaseBuffer(document)
-	contentType, err := encodeNegotiated(document, request, &known)
-	if err == nil {
-		writeBody(writer, http.StatusOK, contentType, document.Bytes())
-	}
-	return err
+	return encodeNegotiated(document, request, &known)
 }
 
 // findKnownIDs also returns the states of those IDs that have one.

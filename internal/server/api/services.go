@@ -19,6 +19,8 @@ type queryService struct {
 	directory        atomic.Pointer[memberDirectory]
 	outboxReferences outboxReferences
 	problemCounter   *prometheus.CounterVec
+	// idListPermits has a *semaphore.Weighted for each token that has looked up a list of IDs.
+	idListPermits sync.Map
 }
 
 // governanceService describes proposals, and refuses unsafe actions.
