@@ -12,6 +12,8 @@
 | 2,000 cancellations of one file of 20,000 rows | 2,604 | 612 |
 | 3,000 messages of one transaction under that file's reference | 1,598 | 499 |
 | 6,000 lists over HTTP/2 that wait for a CPU permit | 1,175 | 774 |
+| 250,000 small look-ups on 1,000 HTTP/2 connections | 2,621 | 1,316 |
+| The first six kinds, and ID lists, on 3,000 connections at once | 2,457 after the first three fixes | 1,783 |
 
 **Cause.** The budget charged only what a handler read from the body. `net/http` buffers 1 MiB of each HTTP/2 stream ahead of the handler, and keeps the header map until it returns.
 A reference's manifest, not the request, decides how many rows are read.
@@ -21,6 +23,8 @@ A reference's manifest, not the request, decides how many rows are read.
 - A route without a body closes an HTTP/2 body at once, and a list is charged for its receive buffer.
 - Each header field or declared trailer beyond 64 costs 160 bytes.
 - `paymentfile.RowReserver` reports the rows of earlier runs before they are read. A message is charged for them as for its own. The file cancellations of one token share 100,000 rows.
+- An HTTP/2 stream counts toward the 4,096 unhandled ones until its admission or its first write. No limit covered the handlers before that point.
+- One token looks up 16 ID lists at once. Beside 17,500 lists with memos, another token then completed 33 payments in 25 s instead of 5.
 
 **Rejected.** Charging a cancellation to the token's memory would refuse it while the large message that it should stop is in progress.
 Refusing many header fields with 431 would add an error for requests that work today.
@@ -28,7 +32,9 @@ Refusing many header fields with 431 would add an error for requests that work t
 **Cost.** A token's 101st concurrent file cancellation gets 429, as does a second one beside that of the largest file. About 160 lists of 1 MB or of unknown length can be uploading over HTTP/2 for each token.
 
 **Left.** Headers that are still arriving precede the handler and need no token. 16,000 connections with 4,100 fields each gave 1,842 MiB.
-Look-ups of 150 IDs with their memos have no CPU share: beside 17,500 of them, another token completed 5 payments in 25 s instead of about 45.
+Reading and refusing requests has no CPU share. On two cores, the mix of all kinds left another token's payments without a response for 35 s in one of two runs.
+The peak rate is the member's: 8 bulk requests of 20,000 transfers from one token cause 429 for another for about 5 s (`check-capacity-of-one-token.py`).
 
 **Tests.** `TestHTTP2BodyIsDiscardedBeforeAHandlerThatDoesNotReadIt`, `TestListIsChargedForItsHTTP2ReceiveBuffer`, `TestHeaderFieldsAreChargedWhileTheHandlerRuns`,
-`TestEarlierRowsOfAReferenceAreReservedBeforeTheyAreRead`, `TestFileCancellationsOfOneTokenAreBounded`, and the script `check-uncharged-memory.py`.
+`TestEarlierRowsOfAReferenceAreReservedBeforeTheyAreRead`, `TestFileCancellationsOfOneTokenAreBounded`, `TestStreamCountsAsUnhandledUntilItsHandlerWrites`,
+`TestIDListWaitsBehindTheOthersOfItsToken`, and the script `check-uncharged-memory.py`.

@@ -159,6 +159,7 @@ func (s *server) dispatchRequest(writer *httpserver.BoundedWriter, request *http
 			return err
 		}
 		defer s.releaseRequest(route.class, token)
+		writer.ReleaseStream()
 		writer.IsAdmitted, writer.IsMetered = true, route.class == classHistory || route.class == classEvents
 	}
 	if route.hasLedgerSizeHeader() {

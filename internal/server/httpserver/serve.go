@@ -78,7 +78,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if request.ProtoMajor == 2 {
-				request.Context().Value(streamCounterKey{}).(*streamCounter).releaseStreams(1, false)
+				bounded := WrapWriter(writer, request)
+				bounded.streams, writer = request.Context().Value(streamCounterKey{}).(*streamCounter), bounded
+				defer bounded.ReleaseStream()
 			}
 			handler.ServeHTTP(writer, request)
 		}),

@@ -10,7 +10,8 @@ import (
 )
 
 // net/http responds to a malformed HTTP/2 request without the handler, and keeps a goroutine for it until the client
-// reads that response. A stream therefore counts as unhandled from its HEADERS frame until it reaches the handler.
+// reads that response. A stream therefore counts as unhandled from its HEADERS frame until BoundedWriter.ReleaseStream.
+// That also bounds the requests that wait for a mutex before their admission or refusal.
 const (
 	// maxUnhandledStreamCount is the total from which a connection can have only unhandledStreamAllowance such streams.
 	maxUnhandledStreamCount  = 4096

@@ -76,6 +76,8 @@ type BoundedWriter struct {
 	http.ResponseWriter
 	Connection *Connection // Nil without Serve.
 	isHTTP2    bool
+	// streams is set while it counts the request's stream as unhandled.
+	streams *streamCounter
 	// IsAdmitted is set while the request holds a slot of its class. IsMetered is set if the budget also covers its response.
 	IsAdmitted, IsMetered bool
 	isFinished            bool
@@ -91,6 +93,14 @@ func WrapWriter(writer http.ResponseWriter, request *http.Request) *BoundedWrite
 	}
 	connection, _ := request.Context().Value(connectionKey{}).(*Connection)
 	return &BoundedWriter{ResponseWriter: writer, Connection: connection, isHTTP2: request.ProtoMajor == 2}
+}
+
+// ReleaseStream stops counting the stream as unhandled, because another limit counts it: that of its class, or that of unread responses.
+func (w *BoundedWriter) ReleaseStream() {
+	if w.streams != nil {
+		w.streams.releaseStreams(1, false)
+		w.streams = nil
+	}
 }
 
 // Unwrap serves http.ResponseController.
@@ -132,6 +142,7 @@ func (w *BoundedWriter) Write(data []byte) (int, error) {
 	if w.isCounted(len(data)) {
 		defer w.Connection.endWrite(w.Connection.beginWrite(len(data)))
 	}
+	w.ReleaseStream()
 	return w.ResponseWriter.Write(data)
 }
 
@@ -142,6 +153,7 @@ func (w *BoundedWriter) FlushError() error {
 	if w.isCounted(0) {
 		defer w.Connection.endWrite(w.Connection.beginWrite(0))
 	}
+	w.ReleaseStream()
 	return http.NewResponseController(w.ResponseWriter).Flush()
 }
 

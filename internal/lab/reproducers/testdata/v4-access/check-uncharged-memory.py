@@ -106,10 +106,12 @@ KINDS: dict[str, tuple[Callable[[], bytes], int]] = {
     "h1-headers": (lambda: encode_http1("GET", get_lookup_path(), header_count=4100 * SCALE), 7000),
     "h1-unfinished-headers": (lambda: encode_http1("GET", "/healthz", header_count=4100 * SCALE)[:-2].replace(b"Authorization", b"Other"), 16_000),
     "h2-known-ids": (build_known_ids, 70),
+    "h2-many-known-ids": (build_known_ids, 500),
+    "h2-many-streams": (lambda: encode_http2("GET", get_lookup_path(), 250 if SCALE else 1), 1000),
     "file-cancellations": (build_file_cancellations, 100),
     "file-repeats": (build_file_repeats, 3000),
 }
-MIXED_KINDS = [kind for kind in KINDS if kind != "h1-unfinished-headers"]  # That kind has no token.
+MIXED_KINDS = [kind for kind in KINDS if kind != "h1-unfinished-headers" and "many" not in kind]  # The first has no token.
 
 
 def open_connections(requests: list[bytes], connection_count: int, deadline: float) -> None:
