@@ -71,14 +71,16 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	if n.disk.IsSpaceCritical() {
 		err = errors.Join(n.archive.DeleteSurplus(), n.snapshots.PruneBeforeCommits(n.disk.IsSpaceCritical, n.checkIsRunning))
 	}
-	reserveSizeBytes := n.disk.LimitReserveSize(n.getReserveSizeBytes())
+	reserveSizeBytes := n.getReserveSizeBytes()
+	// A later start needs the whole reserve to prune, unless it cannot delete the oldest entry anyway. A node that never had it owes none.
+	if n.isKeeperOfOldestEntry() || n.disk.HadMinReserve() {
+		reserveSizeBytes = n.disk.LimitReserveSize(reserveSizeBytes)
+	}
 	if errors.Is(err, context.Canceled) {
 		err = nil // Every component stops as soon as it runs.
 	} else if errors.Is(err, diskmonitor.ErrOnlyReserveLeft) {
 		n.Logger.Warn("pruning stopped at entries that this node must keep, or that their keepers have not confirmed: enlarge the disk", "error", err)
-		if err = nil; !n.isKeeperOfOldestEntry() { // A later start can delete them, and needs the whole reserve for that.
-			reserveSizeBytes = n.getReserveSizeBytes()
-		}
+		err = nil
 	}
 	return errors.Join(err, n.disk.RestoreReserve(reserveSizeBytes))
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,6 +55,7 @@ type Monitor struct {
 	isReserveReleased        bool
 	// isReserveReduced is set once the node runs on space that was its reserve.
 	isReserveReduced bool
+	hadMinReserve    bool
 }
 
 // GetWarning describes a lack of space, or returns "".
@@ -72,13 +74,23 @@ func (m *Monitor) IsSpaceCritical() bool {
 
 // ReleaseReserve returns the reserved space, if any, to the file system until RestoreReserve.
 func (m *Monitor) ReleaseReserve() error {
-	err := m.FS.Remove(filepath.Join(m.Directory, reserveFileName))
+	path := filepath.Join(m.Directory, reserveFileName)
+	information, err := m.FS.Stat(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
+	}
+	// A failed allocation leaves a file that is empty, or nearly whole.
+	if status, hasBlocks := information.Sys().(*syscall.Stat_t); hasBlocks {
+		m.hadMinReserve = 512*status.Blocks/MinReserveSizeBytes == 1
 	}
 	m.isReserveReleased = true
-	return err
+	return m.FS.Remove(path)
 }
+
+// HadMinReserve reports whether the released reserve had only MinReserveSizeBytes.
+func (m *Monitor) HadMinReserve() bool { return m.hadMinReserve }
 
 // RestoreReserve allocates sizeBytes of a released reserve again, so that only pruning ever uses them. It fails if the disk is still full.
 func (m *Monitor) RestoreReserve(sizeBytes int64) error {

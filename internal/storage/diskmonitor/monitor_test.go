@@ -94,6 +94,9 @@ func TestNearlyFullDiskHasTheMinimumReserve(t *testing.T) {
 	}
 	requireMinimum(monitor.Run(ctx, nil, func() int64 { return ReserveSizeBytes }))
 	requireMinimum(errors.Join(monitor.ReleaseReserve(), monitor.RestoreReserve(monitor.LimitReserveSize(ReserveSizeBytes))))
+	if !monitor.HadMinReserve() {
+		t.Error("expected HadMinReserve after the release of the minimum reserve")
+	}
 	if err := monitor.CheckSpaceBeyondReserve(); !errors.Is(err, ErrOnlyReserveLeft) {
 		t.Fatalf("expected ErrOnlyReserveLeft for a copy into a reduced reserve, actual %v", err)
 	}
