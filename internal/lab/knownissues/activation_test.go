@@ -22,6 +22,43 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"pending-without-payment-key":               isTransferPendingWithoutPaymentKey,
 	"settle-by-timeouts-starve-policy-timeouts": isPolicyTimeoutStarvedBySettleBy,
 	"former-issuer-money-is-unredeemable":       isFormerIssuerMoneyUnredeemable,
+
+	"faulty-node-pays-old-id-again":       isOldIDPaidAgainByProducer,
+	"reused-id-reports-last-use":          isPaidIDReportedAsRejected,
+	"evicted-total-permits-excess-return": isExcessReturnPaidAfterEviction,
+	"unverifiable-id-pays-twice":          isUnverifiableIDPaidTwice,
+
+	"creditor-lists-superseded-rejection":  isSupersededRejectionListed,
+	"listing-omits-undetermined-rows":      isUndeterminedRowOmitted,
+	"receipt-amount-changes-with-currency": isReceiptAmountChangedByNewCurrency,
+
+	"format-1-memo-misses-returns":              isFormat1PaymentMissedByReturn,
+	"lost-memo-key-blocks-returns-by-reference": isReturnByReferenceRefusedAfterKeyLoss,
+	"reserved-message-looks-paid":               isReservedMessageEqualToPaidOne,
+
+	"old-proposal-reverts-suspension":   isSuspensionRevertedByOldProposal,
+	"late-revocation-revokes-new-key":   isNewKeyRevokedByLateRevocation,
+	"key-replacement-reverts-voted-one": isVotedKeyRevertedByOlderProposal,
+
+	"reserved-transfer-pays-after-revocation": isReservedTransferPaidAfterRevocation,
+	"version-3-revocation-ends-no-payment":    isSentTransferPaidAfterVersion3Revocation,
+	"version-3-exchange-gets-ds02":            isUnrelatedExchangeRejectedAfterRevocation,
+	"unknown-token-cannot-be-revoked":         isNewTokenUnauthenticatedAtOtherNode,
+	"decline-cannot-be-confirmed":             isDeclineUnconfirmedAfterRestore,
+
+	"refused-row-may-still-pay":           isRefusedRowPaid,
+	"lagging-rerun-reports-new-payment":   isPaidRowReportedAsNew,
+	"after-final-row-loses-order":         isEarlierRowOvertakenAfterFinalRow,
+	"released-command-check-is-heuristic": isBulkRequestRefusedForOneEqualRow,
+	"cancellation-uses-up-retries":        isRetryRefusedAfterCancellations,
+	"failover-refused-for-undated-ids":    isFailoverRefusedForUndatedID,
+	"undecryptable-memo-is-final":         isUndecryptableMemoPaid,
+	"audit-omits-checks":                  isUnsignedTransferAudited,
+
+	"removed-machine-reaches-lagging-node": isDeclineOfRemovedNodeStored,
+	"expired-tokens-block-token-creation":  isTokenCreationBlockedByRevokedTokens,
+	"daily-limit-overcharges":              isInterruptedRequestCharged,
+	"daily-limit-refund-waits-for-gap":     isRefundBlockedByGap,
 }
 
 func TestKnownIssuesOfTheAPIStillShow(t *testing.T) {
@@ -49,7 +86,7 @@ func signTransfer(t *testing.T, node *apitest.Node, transfer client.TransferRequ
 }
 
 func finalizeTransfer(t *testing.T, ledger *apitest.Ledger, id string) (transfer client.Operation) {
-	ledger.FinalizeUntil("a terminal status", func() bool {
+	ledger.FinalizeBatchesUntil("a terminal status", func() bool {
 		transfer, _ = ledger.Nodes[0].Client.GetTransfer(t.Context(), ledger.Nodes[0].Member, id, client.Options{})
 		return transfer.Status.IsTerminal()
 	})

@@ -1,0 +1,157 @@
+package knownissues
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+)
+
+// createClerk creates the token "clerk" at node, and returns its secret.
+func createClerk(t *testing.T, node *apitest.Node, limits ...client.TokenLimit) string {
+	return requireValue(node.Client.CreateToken(t.Context(), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit, client.ScopeRead}, Limits: limits})).Secret
+}
+
+func connectWithSecret(node *apitest.Node, secret string) *client.Client {
+	return requireValue(client.New(client.Config{Node: client.Endpoint{URL: node.URL, Token: secret}, MaxAttemptCount: 1}))
+}
+
+func revokeClerk(t *testing.T, testLedger *apitest.Ledger) error {
+	return finalizeDuring(testLedger, func() error { return getError(testLedger.Nodes[0].Client.RevokeToken(t.Context(), "clerk")) })
+}
+
+// newOffer returns an exchange of member 1, whose counter leg takes 10 USD from member 0.
+func newOffer(testLedger *apitest.Ledger) client.ExchangeOffer {
+	offer := client.ExchangeOffer{Debtor: "member-001"}
+	offer.TransferRequest = client.TransferRequest{
+		ID: uuid.NewString(), DebitAccount: "eur", Creditor: "member-000", CreditAccount: "eur", Amount: "10", Currency: "EUR", ExpiresAt: testLedger.GetTime().Add(30 * time.Minute).Truncate(time.Second),
+	}
+	offer.CounterLeg = client.CounterLeg{DebitAccount: "usd", CreditAccount: "usd", Amount: "10", Currency: "USD"}
+	return offer
+}
+
+func isReservedTransferPaidAfterRevocation(t *testing.T) bool {
+	testLedger, transfer := apitest.NewLedger(t, 2), newTransfer()
+	debtor, creditor := testLedger.Nodes[0], testLedger.Nodes[1]
+	testLedger.CommitOperations(newAcceptancePolicy(1))
+	requireValue(connectWithSecret(debtor, createClerk(t, debtor)).SubmitTransfer(t.Context(), transfer, client.Options{}))
+	testLedger.CommitDelayedBatches(testLedger.DelayBatches(1))
+	revocationErr := revokeClerk(t, testLedger)
+	acceptance := client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: debtor.Member, OriginalID: transfer.ID}
+	err := finalizeDuring(testLedger, func() error { return getError(creditor.Client.AcceptTransfer(t.Context(), acceptance, untilTerminal)) })
+	if err != nil || requireValue(debtor.Client.GetTransfer(t.Context(), debtor.Member, transfer.ID, client.Options{})).Status != client.StatusFinal {
+		return false
+	}
+	require.ErrorContains(t, revocationErr, transfer.ID)
+	return true
+}
+
+func isSentTransferPaidAfterVersion3Revocation(t *testing.T) bool {
+	testLedger, transfer := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)), newTransfer()
+	node := testLedger.Nodes[0]
+	transfer.ExpiresAt = testLedger.GetTime().Add(30 * time.Minute)
+	clerk := connectWithSecret(node, createClerk(t, node))
+	requireValue(clerk.SubmitTransfer(t.Context(), transfer, client.Options{}))
+	delayed := testLedger.DelayBatches(1)
+	revocationErr := revokeClerk(t, testLedger)
+	requireCode(t, client.CodeUnauthenticated, getError(clerk.GetNetwork(t.Context())))
+	testLedger.CommitDelayedBatches(delayed)
+	if finalizeTransfer(t, testLedger, transfer.ID).Status != client.StatusFinal {
+		return false
+	}
+	requireCode(t, client.CodeUnavailable, revocationErr)
+	return true
+}
+
+func isUnrelatedExchangeRejectedAfterRevocation(t *testing.T) bool {
+	testLedger := apitest.NewLedgerFrom(t, 2, protocoltest.NewVersion3Fixture(4, 4, 4))
+	creditor, debtor := testLedger.Nodes[0], testLedger.Nodes[1]
+	createClerk(t, creditor)
+	testLedger.CommitActivation(protocol.Version4)
+	commitExchange := func() protocol.Outcome {
+		offer := newOffer(testLedger)
+		offer.CounterLeg = requireValue(newSigner(t, creditor).SignCounterLeg(offer))
+		batch := requireValue(protocol.DecodeBatch(requireValue(newSigner(t, debtor).SignExchange(offer.ExchangeRequest)).Encoded))
+		return testLedger.CommitOperations(batch.Operations...)[0].Outcome
+	}
+	require.Equal(t, protocol.OutcomeApplied, commitExchange())
+	require.ErrorContains(t, revokeClerk(t, testLedger), `token "clerk" is revoked`)
+	return commitExchange() == protocol.OutcomeFenced
+}
+
+func isNewTokenUnauthenticatedAtOtherNode(t *testing.T) bool {
+	testLedger := apitest.NewLedgerWithSecondary(t)
+	primary, secondary := testLedger.Nodes[0], testLedger.Nodes[1]
+	clerk := connectWithSecret(secondary, createClerk(t, primary))
+	_, err := clerk.GetNetwork(t.Context())
+	testLedger.SendTokens(primary, secondary)
+	requireValue(clerk.GetNetwork(t.Context()))
+	return client.HasCode(err, client.CodeUnauthenticated)
+}
+
+// In isDeclineUnconfirmedAfterRestore, no node has ever signed the offer.
+func isDeclineUnconfirmedAfterRestore(t *testing.T) bool {
+	testLedger := apitest.NewLedger(t, 1)
+	node, offer := testLedger.AddRestartableNode(), newOffer(testLedger)
+	secret := createClerk(t, node, client.TokenLimit{Currency: "USD", ApprovalThreshold: "1"})
+	requireCode(t, client.CodeApprovalRequired, getError(connectWithSecret(node, secret).SignCounterLeg(t.Context(), offer)))
+	approvalID := requireValue(node.Client.ListApprovals(t.Context()))[0].ID
+	requireValue(node.Client.DecideApproval(t.Context(), approvalID, client.ApprovalApproved))
+	testLedger.StopNode(node)
+	require.NoError(t, os.RemoveAll(filepath.Join(node.GetTokensDirectory(), "usage")))
+	testLedger.RestartWithRestoredOutbox(node)
+	err := finalizeDuring(testLedger, func() error {
+		return getError(node.Client.DecideApproval(t.Context(), approvalID, client.ApprovalDeclined))
+	})
+	if err == nil {
+		return false
+	}
+	requireCode(t, client.CodeUnavailable, err)
+	require.ErrorContains(t, err, "may have sent its payment")
+	return true
+}
+
+func isDeclineOfRemovedNodeStored(t *testing.T) bool {
+	testLedger := apitest.NewLedgerWithSecondary(t)
+	primary, removed := testLedger.Nodes[0], testLedger.Nodes[1]
+	clerk := connectWithSecret(primary, createClerk(t, primary, client.TokenLimit{Currency: "USD", ApprovalThreshold: "1"}))
+	requireCode(t, client.CodeApprovalRequired, getError(clerk.SubmitTransfer(t.Context(), newTransfer(), client.Options{})))
+	testLedger.SendTokens(primary, removed)
+	requireValue(removed.Tokens.DecideApproval(removed.Tokens.FindToken(removed.Token), removed.Tokens.ListApprovals()[0].ID, client.ApprovalDeclined))
+	require.Equal(t, tokenstore.Waiting, primary.Tokens.ListApprovals()[0].Decision)
+	for _, part := range requireValue(removed.Tokens.ExportState()) {
+		require.NoError(t, primary.Tokens.ImportStateWhileBehind(protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), part))
+	}
+	primary.Tokens.ImportDeferred(nil) // The current epoch trusts no other node.
+	return primary.Tokens.ListApprovals()[0].Decision == tokenstore.Declined
+}
+
+// isTokenCreationBlockedByRevokedTokens imports the revoked tokens as from another node, which takes one write per part.
+func isTokenCreationBlockedByRevokedTokens(t *testing.T) bool {
+	const maxTokenCount, partRecordCount = 10_000, 1000
+	node := apitest.NewLedgerWithSecondary(t).Nodes[0]
+	var records []any
+	for index := range maxTokenCount {
+		name := "session-" + strconv.Itoa(index)
+		definition := map[string]any{"Hash": protocol.Hash(sha256.Sum256([]byte(name))), "Request": client.TokenRequest{Name: name}}
+		records = append(records, map[string]any{"Definition": definition, "IsRevoked": true})
+	}
+	for part := range slices.Chunk(records, partRecordCount) {
+		require.NoError(t, node.Tokens.ImportState(protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), requireValue(json.Marshal(map[string]any{"Tokens": part}))))
+	}
+	_, err := node.Client.CreateToken(t.Context(), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeRead}})
+	return client.HasCode(err, client.CodeLimitExceeded)
+}
