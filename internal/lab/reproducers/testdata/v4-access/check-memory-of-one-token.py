@@ -36,8 +36,8 @@ def build_requests(reserved: dict[str, str]) -> dict[str, tuple[str, str, bytes]
     wait, item = "?wait=final&timeout=5m", json.dumps(reserved)
     header = "<GrpHdr><MsgId>M</MsgId><CreDtTm>2020-01-25T08:00:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>"
     payment = ('<CdtTrfTxInf><PmtId><EndToEndId>E%d</EndToEndId></PmtId><IntrBkSttlmAmt Ccy="USD">5</IntrBkSttlmAmt>'
-               "<CdtrAgt><FinInstnId><BICFI>LAABUSL0</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf>")
-    payments = "".join(payment % index for index in range(80_000))
+               "<DbtrAgt><FinInstnId><BICFI>LAAASEL0</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>LAABUSL0</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf>")
+    payments = "".join(payment % index for index in range(60_000))
     supplement = "<SplmtryData><Envlp><a>" + "x" * 20_000 + "</a></Envlp></SplmtryData>"
     charges = '{"payment":{"charges":[{}' + ",{}" * 21_000 + "]}}"
     return {
@@ -48,8 +48,8 @@ def build_requests(reserved: dict[str, str]) -> dict[str, tuple[str, str, bytes]
         "protobuf-items": ("/v1/refusals/bulk", "application/protobuf", b"\x0a\x00" * 20_000),
         "xml-recalls": ("/v1/iso20022?reference=a", "application/xml", format_message("FIToFIPmtCxlReq", "<Undrlyg>" + "<TxInf/>" * 8000 + "</Undrlyg>")),
         "xml-many-recalls": ("/v1/iso20022?reference=b", "application/xml", format_message("FIToFIPmtCxlReq", "<Undrlyg>" + "<TxInf/>" * 99_000 + "</Undrlyg>")),
-        "xml-payments": ("/v1/iso20022?reference=c", "application/xml", format_message("FIToFICstmrCdtTrf", header % 80_000 + payments)),
-        "xml-shared-header": ("/v1/iso20022?reference=d", "application/xml", format_message("FIToFICstmrCdtTrf", header % 80_000 + payments + supplement)),
+        "xml-payments": ("/v1/iso20022?reference=c", "application/xml", format_message("FIToFICstmrCdtTrf", header % 60_000 + payments)),
+        "xml-shared-header": ("/v1/iso20022?reference=d", "application/xml", format_message("FIToFICstmrCdtTrf", header % 60_000 + payments + supplement)),
         "xml-attributes": ("/v1/iso20022?reference=e", "application/xml",
                            format_message("FIToFICstmrCdtTrf", header % 1 + ("<SplmtryData" + ' a=""' * 200_000 + "/>") * 16 + payment % 0)),
     }
