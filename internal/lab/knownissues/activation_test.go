@@ -59,6 +59,16 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"expired-tokens-block-token-creation":  isTokenCreationBlockedByRevokedTokens,
 	"daily-limit-overcharges":              isInterruptedRequestCharged,
 	"daily-limit-refund-waits-for-gap":     isRefundBlockedByGap,
+
+	"outcome-unknown-forever":           isAcceptedTransferUnknownInGap,
+	"signed-offers-are-not-recoverable": isLostOfferPaidButUnlisted,
+	"fingerprint-eviction-rejects-rows": isRowRejectedAfterAnotherMembersRows,
+
+	"reindex-refuses-files": isRecentSearchRefusedDuringReindexing,
+
+	"reference-index-secret-survives-rotation": isNewReferenceConfirmedWithOldKey,
+
+	"replaced-payment-key-signs-backup": isBackupOfReplacedKeyAuthentic,
 }
 
 func TestKnownIssuesOfTheAPIStillShow(t *testing.T) {

@@ -32,3 +32,14 @@ func (l *Ledger) sendBackfillMessage(sender protocol.MemberIndex, envelope proto
 		l.checkError(l.Nodes[to].backfill.Load().HandleFrame(from, message.GetType(), message.AppendTo(nil)))
 	}
 }
+
+// RunBackfillUntilStalled runs the backfill of node until it has finished, or reports that no peer supplies the rest.
+func (l *Ledger) RunBackfillUntilStalled(node *Node) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	l.group.Go(func() { result <- node.RunBackfill(ctx) })
+	l.waitUntil("the end of the backfill", func() bool { return len(result) > 0 || node.backfill.Load().GetStatus().IsStalled })
+	cancel()
+	l.checkError(<-result)
+}

@@ -1,6 +1,8 @@
 package apitest
 
 import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 )
 
@@ -9,3 +11,6 @@ func (l *Ledger) RestartWithRestoredOutbox(node *Node) {
 	l.checkError(outboxservice.MarkOffersLost(node.outboxFS, outboxDirectory))
 	l.runNode(node)
 }
+
+// DeleteOutbox discards the outbox of a stopped node, with its record of signed offers.
+func (l *Ledger) DeleteOutbox(node *Node) { node.outboxFS = vfs.NewMem() }
