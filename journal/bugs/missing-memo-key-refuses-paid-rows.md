@@ -6,8 +6,8 @@
 
 **Cause.** The fix of `first-stream-loses-memos` fails every description whose memo the node cannot open, including the response to a submission.
 
-**Fix.** The response to a submission then has the operation's state with `is_memo_unreadable`, as in 0.4.0. Reads still get 503.
+**Fix.** The response to a submission then has the operation's state with `is_memo_unreadable`, as in 0.4.0. Reads of the ledger still get 503.
 
-**Left.** By the code, the response to an approval's decision still gets that 503, unless it has `omit_memos=true`.
+**Approvals.** A second tester (a model) found the same cause there. A decision got 503 although it had taken effect, and the approved payment was then paid. `GET /v1/approvals` closed the connection without a response, since that list is streamed. Both now have `is_memo_unreadable`, as in 0.4.0. An approver who needs the memo must use the other node.
 
-**Test.** `TestNodeWithoutTheNewestMemoKeyReportsTheTransfersThatItPays`.
+**Tests.** `TestNodeWithoutTheNewestMemoKeyReportsTheTransfersThatItPays`, `TestNodeWithoutTheNewestMemoKeyListsAndDecidesApprovals`.

@@ -221,12 +221,11 @@ func (s *submissionService) describeApproval(approval tokenstore.Approval, omitM
 	if err != nil {
 		return client.Approval{}, err
 	}
-	var operation client.Operation
+	describeState := s.describeEntry
 	if isSent {
-		operation, err = s.describeCurrentState(state, omitMemo)
-	} else {
-		operation, err = s.describeEntry(state, omitMemo)
+		describeState = s.describeCurrentState
 	}
+	operation, err := describeWithMemoFallback(describeState, state, omitMemo)
 	return client.Approval{
 		ID: approval.ID.String(), Status: approval.Decision.String(), RequestedBy: approval.RequestedBy, DecidedBy: approval.DecidedBy,
 		ExpiresAt: approval.ExpiresAt.UTC(), Operation: operation,

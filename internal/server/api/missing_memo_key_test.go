@@ -41,3 +41,25 @@ func TestNodeWithoutTheNewestMemoKeyReportsTheTransfersThatItPays(t *testing.T) 
 		require.True(t, result.IsMemoUnreadable)
 	}
 }
+
+func TestNodeWithoutTheNewestMemoKeyListsAndDecidesApprovals(t *testing.T) {
+	t.Parallel()
+	fixture := protocoltest.NewFixture(4, 4, 4)
+	keys := &fixture.Genesis.Configuration.Members[0].Keys
+	keys.Memo = slices.Concat(keys.Memo, protocoltest.NewMember(99).Keys.Memo)
+	ledger, ctx, transfer := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), fixture), t.Context(), newTransfers(1, "invoice")[0]
+	ledger.StartFinalizing()
+	node := ledger.Nodes[0]
+	payer := connectWithLimit(t, node, client.TokenLimit{ApprovalThreshold: "0"})
+	assertCode(t, client.CodeApprovalRequired, getError(payer.SubmitTransfer(ctx, transfer, wait)))
+	approvals, err := node.Client.ListApprovals(ctx)
+	require.NoError(t, err)
+	require.True(t, approvals[0].Operation.IsMemoUnreadable)
+	decided, err := node.Client.DecideApproval(ctx, approvals[0].ID, client.ApprovalApproved)
+	require.NoError(t, err)
+	require.Equal(t, client.ApprovalApproved, decided.Status)
+	require.Equal(t, client.StatusFinal, must(payer.SubmitTransfer(ctx, transfer, wait)).Status)
+	paid := must(node.Client.ListApprovals(ctx))[0].Operation
+	require.Equal(t, client.StatusFinal, paid.Status)
+	require.True(t, paid.IsMemoUnreadable)
+}

@@ -29,14 +29,20 @@ func newSealedMemo(item any, operation *protocol.Operation) sealedMemo {
 // describeSubmittedState is describeCurrentState for the response to a submission.
 func (s *submissionService) describeSubmittedState(state outbox.State, sealed sealedMemo, omitMemo bool) (client.Operation, error) {
 	if omitMemo || sealed.plaintext == "" || !bytes.Equal(sealed.envelope, state.Operation.Memo) {
-		description, err := s.describeCurrentState(state, omitMemo)
-		if !omitMemo && client.HasCode(err, client.CodeUnavailable) { // The node lacks the memo key, but has not refused the operation.
-			description, err = s.describeCurrentState(state, true)
-			description.IsMemoUnreadable = true
-		}
-		return description, err
+		return describeWithMemoFallback(s.describeCurrentState, state, omitMemo)
 	}
 	description, err := s.describeCurrentState(state, true)
 	description.Memo, description.Payment = sealed.plaintext, iso20022.DecodeDetails(sealed.plaintext)
+	return description, err
+}
+
+// describeWithMemoFallback marks the memo as unreadable where describeState responds with 503 for a missing memo key.
+// It serves the responses that cannot be a refusal, because the request has taken effect or the status is already sent.
+func describeWithMemoFallback(describeState func(outbox.State, bool) (client.Operation, error), state outbox.State, omitMemo bool) (client.Operation, error) {
+	description, err := describeState(state, omitMemo)
+	if !omitMemo && client.HasCode(err, client.CodeUnavailable) {
+		description, err = describeState(state, true)
+		description.IsMemoUnreadable = true
+	}
 	return description, err
 }
