@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,8 +30,15 @@ func connectWithSecret(node *apitest.Node, secret string) *client.Client {
 	return requireValue(client.New(client.Config{Node: client.Endpoint{URL: node.URL, Token: secret}, MaxAttemptCount: 1}))
 }
 
-func revokeClerk(t *testing.T, testLedger *apitest.Ledger) error {
-	return finalizeDuring(testLedger, func() error { return getError(testLedger.Nodes[0].Client.RevokeToken(t.Context(), "clerk")) })
+// revokeClerk repeats the revocation if its wait for finality times out, as it can on a slow machine.
+func revokeClerk(t *testing.T, testLedger *apitest.Ledger, node *apitest.Node) error {
+	return finalizeDuring(testLedger, func() error {
+		for {
+			if _, err := node.Client.RevokeToken(t.Context(), "clerk"); err == nil || !strings.Contains(err.Error(), "is not final on the ledger yet") {
+				return err
+			}
+		}
+	})
 }
 
 // newOffer returns an exchange of member 1, whose counter leg takes 10 USD from member 0.
@@ -49,7 +57,7 @@ func isReservedTransferPaidAfterRevocation(t *testing.T) bool {
 	testLedger.CommitOperations(newAcceptancePolicy(1))
 	requireValue(connectWithSecret(debtor, createClerk(t, debtor)).SubmitTransfer(t.Context(), transfer, client.Options{}))
 	testLedger.CommitDelayedBatches(testLedger.DelayBatches(1))
-	revocationErr := revokeClerk(t, testLedger)
+	revocationErr := revokeClerk(t, testLedger, debtor)
 	acceptance := client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: debtor.Member, OriginalID: transfer.ID}
 	err := finalizeDuring(testLedger, func() error { return getError(creditor.Client.AcceptTransfer(t.Context(), acceptance, untilTerminal)) })
 	if err != nil || requireValue(debtor.Client.GetTransfer(t.Context(), debtor.Member, transfer.ID, client.Options{})).Status != client.StatusFinal {
@@ -66,7 +74,7 @@ func isSentTransferPaidAfterVersion3Revocation(t *testing.T) bool {
 	clerk := connectWithSecret(node, createClerk(t, node))
 	requireValue(clerk.SubmitTransfer(t.Context(), transfer, client.Options{}))
 	delayed := testLedger.DelayBatches(1)
-	revocationErr := revokeClerk(t, testLedger)
+	revocationErr := revokeClerk(t, testLedger, node)
 	requireCode(t, client.CodeUnauthenticated, getError(clerk.GetNetwork(t.Context())))
 	testLedger.CommitDelayedBatches(delayed)
 	if finalizeTransfer(t, testLedger, transfer.ID).Status != client.StatusFinal {
@@ -88,7 +96,7 @@ func isUnrelatedExchangeRejectedAfterRevocation(t *testing.T) bool {
 		return testLedger.CommitOperations(batch.Operations...)[0].Outcome
 	}
 	require.Equal(t, protocol.OutcomeApplied, commitExchange())
-	require.ErrorContains(t, revokeClerk(t, testLedger), `token "clerk" is revoked`)
+	require.ErrorContains(t, revokeClerk(t, testLedger, creditor), `token "clerk" is revoked`)
 	return commitExchange() == protocol.OutcomeFenced
 }
 
