@@ -85,12 +85,16 @@ func (s *Service) findContinuation(ctx context.Context, position uint64, localEr
 
 // fetchAvailableEntries is FetchEntries, except that its PrunedError describes only the state store.
 func (s *Service) fetchAvailableEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
+	wasUnverified := s.isUnverified(first)
 	entries, localErr := s.ReadEntries(first, end)
 	// The peers' proof replaces a verification that the node's own Merkle nodes do not allow.
 	if localErr == nil && s.isUnverified(first) {
 		if proven, err := s.fetchProvenEntries(ctx, first, end); len(proven) > 0 && err == nil {
 			return proven, nil
 		}
+	}
+	if wasUnverified && !s.isUnverified(first) { // A verification after the read may have discarded the chunk.
+		return s.fetchAvailableEntries(ctx, first, end)
 	}
 	if !statestore.IsPruned(localErr) {
 		return entries, localErr
