@@ -125,5 +125,5 @@ func (c *Core) adoptAnchor(anchor protocol.Anchor) {
 	if !c.chain.getBest().HasOnChain(block) {
 		c.statistics.AnchorOverrideCount++
 	}
-	c.chain.setAnchor(c.network, anchor, block)
+	c.chain.setAnchor(&c.config, anchor, block)
 }

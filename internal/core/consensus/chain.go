@@ -52,10 +52,10 @@ func (s *selectedChain) containsBlock(block *dag.Block) bool {
 	return block == s.final || (block.Height > s.final.Height && index < uint64(len(s.blocks)) && s.blocks[index] == block)
 }
 
-func (s *selectedChain) setAnchor(network *protocol.Network, anchor protocol.Anchor, block *dag.Block) {
+func (s *selectedChain) setAnchor(config *Config, anchor protocol.Anchor, block *dag.Block) {
 	s.anchor, s.anchorBlock = anchor, block
-	s.epoch, _ = network.GetEpoch(anchor.View.Epoch) // The anchor's certificate was verified against it.
-	s.oldBlocks = newOldBlockLimit(network, s.epoch, block)
+	s.epoch, _ = config.Network.GetEpoch(anchor.View.Epoch) // The anchor's certificate was verified against it.
+	s.oldBlocks = newOldBlockLimit(config, s.epoch, block)
 	s.descendants, s.contenders = s.listChainDescendants(s.descendants, block), nil
 	switch best := s.getBest(); {
 	case best.HasOnChain(block):

@@ -1,7 +1,10 @@
 package consensus
 
 import (
+	"math"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
+	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -16,11 +19,32 @@ type oldBlockLimit struct {
 	remainingBytes map[*dag.Block]uint64
 }
 
-func newOldBlockLimit(network *protocol.Network, epoch *protocol.Epoch, anchorBlock *dag.Block) oldBlockLimit {
-	return oldBlockLimit{
-		freshSlots:     network.Timing.CountSlots(reportedBlockAge.Milliseconds()),
-		remainingBytes: map[*dag.Block]uint64{anchorBlock: uint64(epoch.Parameters.ScaleLimit(maxOldBytes))},
+func newOldBlockLimit(config *Config, epoch *protocol.Epoch, anchorBlock *dag.Block) oldBlockLimit {
+	limitBytes := uint64(epoch.Parameters.ScaleLimit(maxOldBytes))
+	if needsSignerWithoutLimit(config, epoch) {
+		limitBytes = math.MaxUint64
 	}
+	return oldBlockLimit{
+		freshSlots:     config.Network.Timing.CountSlots(reportedBlockAge.Milliseconds()),
+		remainingBytes: map[*dag.Block]uint64{anchorBlock: limitBytes},
+	}
+}
+
+// needsSignerWithoutLimit reports whether every quorum of the connected signers includes a release without maxOldBytes, which is one
+// without finality.StallNotice. Such a signer votes for the chains that the limit excludes. Byzantine signers cannot make that true beside an honest quorum.
+func needsSignerWithoutLimit(config *Config, epoch *protocol.Epoch) bool {
+	connectedCount, unlimitedCount := 0, 0
+	for _, signer := range epoch.Signers {
+		if signer == config.Self {
+			connectedCount++
+		} else if _, isConnected := config.Peers.GetRoundTripTime(signer); isConnected {
+			connectedCount++
+			if capabilities, isKnown := protocol.GetCapabilities(config.Peers, signer); isKnown && !capabilities.MessageTypes.Contains(finality.TypeStallNotice) {
+				unlimitedCount++
+			}
+		}
+	}
+	return unlimitedCount > 0 && connectedCount-unlimitedCount < epoch.Quorum
 }
 
 // admitBlock reports whether the selected parent of block is admitted, and block stays within the limit.

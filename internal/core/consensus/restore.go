@@ -145,7 +145,7 @@ func (c *Core) restoreAnchors(final *dag.Block, stored StoredState) {
 		c.anchors.addAnchor(anchor, anchor.Slot)
 	}
 	c.chain = selectedChain{final: final, acceptedAt: map[*dag.Block]time.Time{}}
-	c.chain.setAnchor(c.network, anchor, final)
+	c.chain.setAnchor(&c.config, anchor, final)
 }
 
 func checkProtocolVersion(epoch *protocol.Epoch) error {
