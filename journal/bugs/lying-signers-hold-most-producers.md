@@ -16,7 +16,7 @@ The lab had never selected the liars that way. `simulate --attack-from-producers
 | Link delay, reported queue delay, quota notices, trimmed load | They need more producers than that count. A producer without a connection and without a recent block uses up the count, so crashes hide no overload. |
 | Δ, stride, a router's block timeout | The median is capped by a value that the liars cannot raise. |
 | Start of the counts of late blocks | It follows the network's Δ. Large blocks raised the Δ for blocks, so that finality lagged for 10 s without being overdue. |
-| Demotion of a producer that has signed no finalization since its first late block | One late block suffices, up to the whole count. Its blocks lose also while finality is overdue. |
+| Demotion of a producer that has signed no finalization since its first late block, and for 3 s | One late block suffices, up to the whole count. Its blocks lose also while finality is overdue. |
 | Demotion of a voter | Two late blocks, as before, and at most half as many as must be honest. |
 | Citation | The past of the supported block is always citable. |
 | Fetching | Absent signers are asked last. Each request that they ignored cost 3 s. |
@@ -41,6 +41,8 @@ Without it, `two-majorities` and `boundary-listed` are unchanged, `unreported-la
 
 With the lab's usual third, `boundary-listed` at 100 signers fell from 15.7 and 13.6 s to 5.2 and 4.1 s (seeds 88001 and 88002). That was `boundary-listed-at-100-signers`.
 
+On real packets, the reproducer passed ten runs in a row, five with each behavior, with at most 3.8 s. Earlier builds exceeded 12 s in 4 of 15 runs, each at a load average above 130 on 32 cores and without a control.
+
 ## What failed
 
 Means are over five attacks and four seeds at 34 signers, starting from 11.6 s.
@@ -53,6 +55,9 @@ Means are over five attacks and four seeds at 34 signers, starting from 11.6 s.
 - Demoting up to the whole count among the voters. Timely liars got every honest producer demoted, and `false-region-voting-large` took up to 44 s, against 17 s before any fix.
 - Capping the block growth at what an honest producer supports. An independent tester (a model) showed that 17 of 50 producers, or 1 of 3, could then keep every block at the base limit with empty ones:
   42,041 transfers of 2 KB were refused, which release 0.4.0 accepts. The simulator hid that, because it scales transfers to the limit.
+- Demoting after one late block before any finalization showed who votes, with a threshold relative to the best third of the producers. An independent tester (a model) showed that this demotes honest producers without any liar:
+  20.8 s on 13 real nodes with 5% loss, against 5.9 s in release 0.4.0. **That regression is only partly fixed:** the first is changed, and the threshold is not.
+  With both changed, its simulated cases took 9.4 and 6.7 s (5% loss on TCP; 12.7 and 16.7 before, 6.2 and 6.5 in 0.4.0), but `unmerged-batches` and `hidden-branch` took 12 to 14 s. The figures for 100 signers and for real packets precede this change.
 - Counting the signers of notarizations as voters: 13.0 against 8.3 on another set, since the liars complete notarizations.
 
 ## What is left

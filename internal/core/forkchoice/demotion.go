@@ -25,6 +25,8 @@ const (
 	demotionDuration   = 30 * time.Second
 	// A signer is a voter if it has signed a finalization of the last voterDuration before the latest one.
 	voterDuration = 2 * time.Second
+	// Packet loss rarely keeps an honest signer out of the finalizations of withholdingDuration.
+	withholdingDuration = 3 * time.Second
 )
 
 type demotionState struct {
@@ -92,7 +94,7 @@ func (s *Selector) UpdateDemotions(state State) {
 }
 
 // selectDemotedProducers returns no more producers than can be Byzantine. Load and packet loss make every producer's blocks late,
-// so a count must be over twice that of the worst producer that cannot be Byzantine.
+// so the count of a voter must be over twice that of the worst producer that cannot be Byzantine.
 func (s *Selector) selectDemotedProducers(epoch *protocol.Epoch) []protocol.MemberIndex {
 	getCount := func(producer protocol.MemberIndex) int { return s.demotion.records[producer].lateBlockCount }
 	producers := slices.SortedFunc(slices.Values(epoch.Producers), func(a, b protocol.MemberIndex) int { return cmp.Compare(getCount(b), getCount(a)) })
@@ -103,7 +105,7 @@ func (s *Selector) selectDemotedProducers(epoch *protocol.Epoch) []protocol.Memb
 	}
 	var nonVoters, voters []protocol.MemberIndex
 	for _, producer := range producers {
-		if s.withholdsVotes(producer) && (getCount(producer) >= minCount || slices.Contains(s.demotion.absentSigners, producer)) {
+		if s.withholdsVotes(producer) {
 			nonVoters = append(nonVoters, producer)
 		} else if getCount(producer) >= max(minCount, MinLateBlockCount) && len(voters) < maxVoterCount {
 			voters = append(voters, producer)
@@ -113,10 +115,12 @@ func (s *Selector) selectDemotedProducers(epoch *protocol.Epoch) []protocol.Memb
 	return demoted[:min(len(demoted), faultyCount)]
 }
 
-// withholdsVotes reports whether producer has signed no finalization since its first late block, if most producers can be Byzantine.
+// withholdsVotes reports whether producer has signed no finalization since its first late block and for withholdingDuration, if most producers can be Byzantine.
 // One late block then demotes it, also while finality is overdue: in a second rotation such a majority would withhold blocks of twice the size.
 func (s *Selector) withholdsVotes(producer protocol.MemberIndex) bool {
-	return s.demotion.votedSlots[producer] < s.demotion.records[producer].firstSlot && s.Network.GetCurrentEpoch().MayHaveFaultyProducerMajority()
+	votedSlot := s.demotion.votedSlots[producer]
+	isSilent := votedSlot+s.Network.Timing.CountSlots(withholdingDuration.Milliseconds()) < s.demotion.finalSlot
+	return isSilent && votedSlot < s.demotion.records[producer].firstSlot && s.Network.GetCurrentEpoch().MayHaveFaultyProducerMajority()
 }
 
 // GetLapseTime returns how long a count of lateBlockCount lasts after the last late block.

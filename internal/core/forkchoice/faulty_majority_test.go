@@ -51,7 +51,7 @@ func TestFaultyMajorityOfProducersIsDemotedUnlessItVotes(t *testing.T) {
 		f.RecordFinalization(finalization)
 	}
 	f.recordLateBlocks(1, epoch.Producers[:faultyProducerCount]...)
-	require.Equal(t, epoch.Producers[:faultyProducerCount], f.listDemotedProducers())
+	require.Empty(t, f.listDemotedProducers(), "no finalization shows yet who votes")
 	finalize(20, epoch.Signers[faultyProducerCount-1:])
 	require.Equal(t, epoch.Producers[:faultyProducerCount-1], f.listDemotedProducers(), "one producer has voted since its late block")
 	f.recordLateBlocks(1, epoch.Producers[faultyProducerCount:]...)
@@ -64,7 +64,7 @@ func TestTimelyLiarsGetAtMostHalfOfTheHonestVotersDemoted(t *testing.T) {
 	for _, signer := range f.state.Epoch.Signers {
 		f.demotion.votedSlots[signer] = 20
 	}
-	honest := f.state.Epoch.Producers[faultyProducerCount:]
+	honest := f.state.Epoch.Producers[faultyProducerCount+1:]
 	f.recordLateBlocks(MinLateBlockCount, honest...)
 	require.Len(t, f.listDemotedProducers(), len(honest)/2)
 }
@@ -93,7 +93,7 @@ func TestDemotedBlockIsCitableOnlyInThePastOfTheSupportedBlockWhileFinalityIsOve
 	demoted := f.addBlock(1, 0, 0, f.genesis)
 	merging := f.addBlock(2, 1, 0, f.addBlock(1, 1, 0, f.genesis), demoted)
 	f.schedule.SetDemotedProducers([]protocol.MemberIndex{demoted.Producer})
-	f.demotion.records[demoted.Producer] = latenessRecord{1, 1, 1}
+	f.demotion.records[demoted.Producer], f.demotion.finalSlot = latenessRecord{1, 1, 1}, 20
 	f.Network = newDefaultLayoutFixture(t).Network
 	f.state.Now = f.Network.GetSlotTime(10)
 	require.False(t, f.NewCitationCheck(f.state, 10)(demoted), "no voter lists it")
