@@ -34,6 +34,16 @@ var reproducers = map[string]reproducer{
 		seedCount: 6, findViolation: findSlowInterval,
 		newConfig: selectAttack("echoed-threshold", simulator.Scenario{MemberCount: 20, LossPercent: 5, LinkMbit: 150}),
 	},
+	"lying-signers-hold-most-producers": {
+		seedCount: 12, findViolation: findSlowInterval,
+		newConfig: selectAttack("false-region-voting-large", simulator.Scenario{MemberCount: 22, ProducerCount: 11, AttacksFromProducers: true, LossPercent: 5}),
+	},
+	"honest-producers-get-demoted": {
+		firstSeed: 7700, seedCount: 12, findViolation: findSlowInterval,
+		newConfig: func(t *testing.T, seed uint64) simulator.Config {
+			return newHarshConfig(t, seed, simulator.Scenario{Name: "crash-jitter", MemberCount: 22, ProducerCount: 11, LossPercent: 1, Duration: time.Minute})
+		},
+	},
 	"network-change-is-slow":   {seedCount: 3, newConfig: newSingleLinkConfig, findViolation: findSlowInterval},
 	"resumption-on-long-paths": {seedCount: 3, newConfig: newQuorumRestartConfig, findViolation: findSlowResumption},
 }
@@ -42,7 +52,7 @@ var reproducers = map[string]reproducer{
 func newHarshConfig(t *testing.T, seed uint64, scenario simulator.Scenario) simulator.Config {
 	scenario.Name, scenario.Network = cmp.Or(scenario.Name, "steady"), labnet.NetworkHarsh
 	scenario.SignerCount = cmp.Or(scenario.SignerCount, scenario.MemberCount)
-	scenario.ProducerCount, scenario.TransfersPerSecond = scenario.SignerCount, cmp.Or(scenario.TransfersPerSecond, 8000)
+	scenario.ProducerCount, scenario.TransfersPerSecond = cmp.Or(scenario.ProducerCount, scenario.SignerCount), cmp.Or(scenario.TransfersPerSecond, 8000)
 	scenario.LinkMbit, scenario.Duration = cmp.Or(scenario.LinkMbit, 1000), cmp.Or(scenario.Duration, 20*time.Second)
 	scenario.ExecutionTimePerByte = simulator.MeasuredExecutionTimePerByte
 	config, err := scenario.NewConfig(seed)
