@@ -116,7 +116,9 @@ func (c *cluster) deliverDiffs(node *fixture) {
 func (c *cluster) catchUpNodes() {
 	for _, node := range c.nodes {
 		if !node.isSyncing.Load() {
+			node.storeMutex.Lock()
 			node.entries = maps.Clone(c.ledger.entries)
+			node.storeMutex.Unlock()
 			node.hasGap.Store(false)
 		}
 		c.deliverDiffs(node)

@@ -34,7 +34,11 @@ func (l *Ledger) listRunningNodes() []*Node {
 }
 
 // GetTime returns the ledger time of the last block.
-func (l *Ledger) GetTime() time.Time { return l.network.GetSlotTime(l.lastSlot) }
+func (l *Ledger) GetTime() time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.network.GetSlotTime(l.lastSlot)
+}
 
 // CommitOperations finalizes one block with operations of one member, bypassing every outbox. It returns their
 // entries. An expiry of 0 becomes the latest one allowed.
