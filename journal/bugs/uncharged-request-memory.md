@@ -29,7 +29,8 @@ A reference's manifest, not the request, decides how many rows are read.
 **Rejected.** Charging a cancellation to the token's memory would refuse it while the large message that it should stop is in progress.
 Refusing many header fields with 431 would add an error for requests that work today.
 
-**Cost.** A token's 101st concurrent file cancellation gets 429, as does a second one beside that of the largest file. About 160 lists of 1 MB or of unknown length can be uploading over HTTP/2 for each token.
+**Cost.** A token's 101st concurrent file cancellation gets 429, as does a second one beside that of the largest file. About 160 lists of 1 MB, or of unknown length beyond 64 KiB, can be uploading over HTTP/2 for each token.
+The first version also charged that much for [small lists of unknown length](small-lists-without-length-refused.md).
 
 **Left.** Headers that are still arriving precede the handler and need no token. 16,000 connections with 4,100 fields each gave 1,842 MiB.
 Reading and refusing requests has no CPU share. On two cores, the mix of all kinds left another token's payments without a response for 35 s in one of two runs.

@@ -170,8 +170,13 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 	memory := getMeteredBody(request)
 	buffers := memory.budget.newReservation(request)
 	defer buffers.setSize(0)
+	receiveBufferBytes := estimateReceiveBufferMemory(request)
+	// Most lists of unknown length are far smaller than that estimate. A protobuf list of unknown length is refused unread.
+	if receiveBufferBytes > 0 && request.ContentLength < 0 && !listsProtobuf(request, "Content-Type") && memory.prefetch(chunkSizeBytes) {
+		receiveBufferBytes = 0
+	}
 	// The body is unread while the request waits for a CPU permit. The buffers have the priority of a small request.
-	if err := buffers.growRequestToSize(min(bulkBufferMemoryBytes+estimateReceiveBufferMemory(request), maxItemBodyBytes)); err != nil {
+	if err := buffers.growRequestToSize(min(bulkBufferMemoryBytes+receiveBufferBytes, maxItemBodyBytes)); err != nil {
 		return err
 	}
 	var heldBytes int64

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -21,6 +22,8 @@ type meteredBody struct {
 	deadline   time.Time
 	// err is permanent. A deadline that was set after the end of the body would cancel the request's wait.
 	err error
+	// prefetched precedes the rest of the body and err.
+	prefetched []byte
 }
 
 func (b *budget) meterBody(writer http.ResponseWriter, request *http.Request) *meteredBody {
@@ -39,7 +42,22 @@ func getMeteredBody(request *http.Request) *meteredBody {
 	return request.Context().Value(bodyKey{}).(*meteredBody)
 }
 
+// prefetch buffers up to limitBytes for later reads, and reports whether that is the whole body.
+func (b *meteredBody) prefetch(limitBytes int64) (isComplete bool) {
+	if data, _ := io.ReadAll(io.LimitReader(b, limitBytes)); len(data) > 0 { // b.err keeps the error.
+		b.prefetched = data
+	}
+	return errors.Is(b.err, io.EOF)
+}
+
 func (b *meteredBody) Read(buffer []byte) (sizeBytes int, _ error) {
+	if b.prefetched != nil {
+		sizeBytes = copy(buffer, b.prefetched)
+		if b.prefetched = b.prefetched[sizeBytes:]; len(b.prefetched) == 0 {
+			b.prefetched = nil
+		}
+		return sizeBytes, nil
+	}
 	if b.err != nil {
 		return 0, b.err
 	}

@@ -68,3 +68,21 @@ func TestListIsChargedForItsHTTP2ReceiveBuffer(t *testing.T) {
 	require.NoError(t, decodeBulk(httptest.NewRecorder(), request, "transfers", func(*client.TransferRequest, error) { heldBytes = b.memoryBytes.Load() }))
 	require.Greater(t, heldBytes, int64(paddingBytes))
 }
+
+func TestSmallListOfUnknownLengthIsNotChargedForAReceiveBuffer(t *testing.T) {
+	measureHeldBytes := func(paddingBytes int) (heldBytes int64) {
+		b := newBudget(nil, httpserver.MaxConnectionCount)
+		request := newMeteredRequest(b, "application/json", `{"transfers":[{"id":"first"},`+strings.Repeat(" ", paddingBytes)+`{"id":"last"}]}`)
+		request.ProtoMajor, request.ContentLength = 2, -1
+		var ids []string
+		require.NoError(t, decodeBulk(httptest.NewRecorder(), request, "transfers", func(item *client.TransferRequest, err error) {
+			require.NoError(t, err)
+			ids, heldBytes = append(ids, item.ID), b.memoryBytes.Load()-getMeteredBody(request).sizeBytes
+		}))
+		require.Equal(t, []string{"first", "last"}, ids)
+		return heldBytes
+	}
+	require.EqualValues(t, bulkBufferMemoryBytes, measureHeldBytes(0))
+	require.EqualValues(t, bulkBufferMemoryBytes, measureHeldBytes(chunkSizeBytes/2))
+	require.EqualValues(t, httpserver.HTTP2StreamWindowSizeBytes, measureHeldBytes(chunkSizeBytes))
+}
