@@ -40,9 +40,10 @@ func (l *Log) isInOriginalDirectory() bool {
 
 // FlagCopy appends flagRecords to the log and to its contents if the log is intact but may be an old copy: its directory or
 // its watermark is a copy, or the watermark is lost. It must precede the first Write after OpenWithWatermark.
+// It also flags a log with mayPrecedeFirstVote, but returns false for it, because every upgraded subscriber has such a log.
 func (l *Log) FlagCopy(contents *Contents, flagRecords [][]byte) (isCopy bool, err error) {
 	// The flag is durable before the stored IDs are replaced.
-	if isCopy = contents.IsIntact && (l.isUnconfirmed || !l.isInOriginalDirectory()); isCopy {
+	if isCopy = contents.IsIntact && (l.isUnconfirmed || !l.isInOriginalDirectory()); isCopy || l.mayPrecedeFirstVote {
 		contents.Records = append(contents.Records, flagRecords...)
 		if err := errors.Join(l.appendEntry(flagRecords, false), l.log.Sync()); err != nil {
 			return true, err

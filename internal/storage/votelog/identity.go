@@ -92,6 +92,7 @@ func (l *Log) compareWithWatermark(contents Contents) error {
 		l.isUnconfirmed = l.isUnconfirmed || !l.identity.isPending || l.identity.initialWatermark != logPosition{}
 	case !stored.isForThisLedger: // Only the releases that wrote an origin file kept a watermark.
 		l.isUnconfirmed = l.isUnconfirmed || (hasOriginFile(l.fs, l.directory) && l.containsVote(contents.Records))
+		l.mayPrecedeFirstVote = !l.containsVote(contents.Records)
 	case stored.logID != l.identity.id && stored.logID != protocol.Hash{}:
 		return fmt.Errorf("%w: the vote log is outdated: %s shows that another log has voted since", recordlog.ErrCorrupt, l.watermark.path)
 	case l.last.Compare(stored.location) < 0:

@@ -237,6 +237,26 @@ func TestCopyFromBeforeTheFirstVoteIsFlaggedWithoutAWatermark(t *testing.T) {
 	require.Equal(t, verdictLatest, s.runNode(), "the next start")
 }
 
+func TestReleasedLogWithoutVotesIsFlaggedWithoutAWatermark(t *testing.T) {
+	for name, missingFileNames := range map[string][]string{
+		"before its first start": {identityFileName, originFileName},
+		"of a subscriber":        {identityFileName},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestSigner(t)
+			for _, fileName := range missingFileNames {
+				s.removeFile(filepath.Join(s.logDirectory, fileName))
+			}
+			for range 2 { // Only the first start appends the flag.
+				require.Equal(t, verdictLatest, s.runNode(), "no file indicates a copy")
+			}
+			log, contents := openLog(t, vfs.Default, s.logDirectory)
+			require.NoError(t, log.Close())
+			require.Equal(t, [][]byte{stateRecord, []byte("copy"), stateRecord, stateRecord}, contents.Records)
+		})
+	}
+}
+
 func TestLogTakesNoVoteBeforeTheWatermarkNamesIt(t *testing.T) {
 	s := newTestSigner(t)
 	log, contents, err := OpenWithWatermark(vfs.Default, s.logDirectory, s.newWatermark())

@@ -40,6 +40,8 @@ type Log struct {
 	identity    logIdentity
 	// ownsWatermark is set while each Sync advances the watermark. isUnconfirmed is a result of readIdentity and compareWithWatermark.
 	ownsWatermark, isUnconfirmed bool
+	// mayPrecedeFirstVote is set for a log of release 0.4.0 or earlier without a vote and a watermark, which equals its copies.
+	mayPrecedeFirstVote bool
 }
 
 // Open opens the log in directory, or an empty one in place of a missing or corrupt log.
