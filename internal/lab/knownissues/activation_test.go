@@ -69,9 +69,6 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"reference-index-secret-survives-rotation": isNewReferenceConfirmedWithOldKey,
 
 	"replaced-payment-key-signs-backup": isBackupOfReplacedKeyAuthentic,
-
-	"forgotten-approval-pays":         isForgottenApprovalPaid,
-	"new-secondary-misses-descendant": isDescendantMissedByNewSecondary,
 }
 
 func TestKnownIssuesOfTheAPIStillShow(t *testing.T) {

@@ -13,6 +13,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
+func TestRevocationAfterLostTokensReportsNoFalseSuccess(t *testing.T) {
+	t.Parallel()
+	t.Run("a forgotten approval", func(t *testing.T) { require.False(t, isForgottenApprovalPaid(t)) })
+	t.Run("a new secondary", func(t *testing.T) { require.False(t, isDescendantMissedByNewSecondary(t)) })
+}
+
 // isExchangePaid commits offer, whose counter leg is signed, in a batch of member 1.
 func isExchangePaid(t *testing.T, testLedger *apitest.Ledger, offer client.ExchangeOffer) bool {
 	seed := protocoltest.GetSeed(1, "payment")

@@ -226,11 +226,62 @@ func TestRootTokenRevokesANameThatOnlyAnotherNodeKnows(t *testing.T) {
 	t.Parallel()
 	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
 	ledger.StartFinalizing()
+	connectWithToken(t, ledger.Nodes[0], approverRequest)
+	earlierState := must(ledger.Nodes[0].Tokens.ExportState())
 	clerk, secondary := connectWithToken(t, ledger.Nodes[0], clerkRequest).Client, ledger.Nodes[1]
 	operator := connectWithToken(t, secondary, client.TokenRequest{Name: "operator", Scopes: []client.Scope{client.ScopeOperate}}).Client
 	assertCode(t, client.CodeUnavailable, getError(operator.RevokeToken(ctx, "clerk")))
+	for _, part := range earlierState {
+		require.NoError(t, secondary.Tokens.ImportState(ledger.GetNetwork().GetCurrentEpoch().ListIdentityKeys(0)[0], part))
+	}
 	require.ErrorContains(t, getError(secondary.Client.RevokeToken(ctx, "clerk")), "it has now ended")
 	assertCode(t, client.CodeUnauthenticated, sendPayment(t, clerk))
+}
+
+func TestRevocationOfAnUnknownNameFailsUntilANewStoreHasImportedTokens(t *testing.T) {
+	t.Parallel()
+	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
+	ledger.StartFinalizing()
+	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
+	creator := connectWithToken(t, primary, clerkRequest)
+	must(primary.Tokens.CreateToken(primary.Tokens.ListTokens()[0], client.TokenRequest{Name: "child", Scopes: clerkRequest.Scopes}, nil, 0))
+	err := getError(secondary.Client.RevokeToken(ctx, "clerk"))
+	assertCode(t, client.CodeUnavailable, err)
+	require.ErrorContains(t, err, "can still pay")
+	assertCode(t, client.CodeUnauthenticated, sendPayment(t, creator.Client))
+	ledger.SendTokens(primary, secondary)
+	require.NoError(t, getError(secondary.Client.RevokeToken(ctx, "clerk")))
+}
+
+func TestRevocationOfAnUnknownNameReportsDescendantsAfterALostDirectory(t *testing.T) {
+	t.Parallel()
+	ledger := apitest.NewLedger(t, 1)
+	node := ledger.AddRestartableNode()
+	ledger.StartFinalizing()
+	signOffer(t, connectWithToken(t, connectWithToken(t, node, clerkRequest), client.TokenRequest{Name: "child", Scopes: clerkRequest.Scopes}).Client)
+	restartNode(ledger, node, func() { require.NoError(t, os.RemoveAll(node.GetTokensDirectory())) })
+	err := getError(node.Client.RevokeToken(t.Context(), "clerk"))
+	assertCode(t, client.CodeNotFound, err)
+	require.ErrorContains(t, err, "can still pay")
+}
+
+func TestRevocationFailsWhileAForgottenApprovalCanPay(t *testing.T) {
+	t.Parallel()
+	ledger, ctx, offer, copyDirectory := apitest.NewLedger(t, 1), t.Context(), newOffer(""), t.TempDir()
+	node := ledger.AddRestartableNode()
+	ledger.StartFinalizing()
+	payer, approver := connectWithToken(t, node, payerRequest).Client, connectWithToken(t, node, approverRequest).Client
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(node.GetTokensDirectory())))
+	sign := func() error { return getError(payer.SignCounterLeg(ctx, offer)) }
+	approveWithToken(t, node, approver, sign)
+	require.NoError(t, sign())
+	restartNode(ledger, node, func() {
+		require.NoError(t, os.RemoveAll(node.GetTokensDirectory()))
+		require.NoError(t, os.CopyFS(node.GetTokensDirectory(), os.DirFS(copyDirectory)))
+	})
+	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "treasurer")), "restored tokens directory")
+	connectWithToken(t, node, client.TokenRequest{Name: "later", Scopes: approverRequest.Scopes})
+	require.NoError(t, getError(node.Client.RevokeToken(ctx, "later")), "the directory has every approval of this token")
 }
 
 func TestNodeThatIsBehindTheActivationRevokesWithAFence(t *testing.T) {
@@ -273,7 +324,12 @@ func TestRevocationOfAnApproverNamesTheCounterLegOfAChangedApproval(t *testing.T
 			})
 			require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "treasurer")), offer.ID)
 			must(node.Client.RevokeToken(ctx, "payer"))
-			require.NoError(t, getError(node.Client.RevokeToken(ctx, "treasurer")))
+			if err := getError(node.Client.RevokeToken(ctx, "treasurer")); change == "a late decline" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "restored tokens directory", "the copy may lack another approval")
+				require.NotContains(t, err.Error(), offer.ID)
+			}
 		})
 	}
 }

@@ -26,7 +26,7 @@ func (s *submissionService) endRemainders(ctx context.Context, name string) erro
 	if err != nil {
 		return err
 	}
-	remainders = append(remainders, s.describeForgottenDescendants(tokens)...)
+	remainders = append(remainders, s.describeForgottenDescendants(name)...)
 	credentials := []protocol.Credential{protocol.NewCredential(name, protocol.MaxPosition)}
 	for _, token := range tokens {
 		credentials = append(credentials, token.GetCredential())
@@ -39,16 +39,16 @@ func (s *submissionService) endRemainders(ctx context.Context, name string) erro
 		name, strings.Join(remainders[:min(len(remainders), maxListedRemainderCount)], "; "))
 }
 
-// describeForgottenDescendants returns one description while a token can pay that one of tokens has created, and that the node
-// cannot fence because it lacks its name.
-func (s *submissionService) describeForgottenDescendants(tokens []*tokenstore.Token) []string {
-	startTime, mayLack := s.Tokens.MayLackDescendants(tokens)
+// describeForgottenDescendants returns one description while a token or an approval can pay that stems from a token with name,
+// and that the node cannot end because it has no record of it.
+func (s *submissionService) describeForgottenDescendants(name string) []string {
+	startTime, mayLack := s.Tokens.MayLackDescendants(name)
 	head, maxExpiryMs := s.Store.GetHead(), startTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs
 	if !mayLack || s.Network.GetSlotTimeMs(head.Checkpoint.Slot) > maxExpiryMs || head.Governance.GetMemberTimes(s.Self).CutoffAtMs > startTime.UnixMilli() ||
 		!head.Configuration.IsActive(s.Self) || head.Configuration.GetMemberKeys(s.Self).Payment == (protocol.PublicKey{}) {
 		return nil
 	}
-	return []string{fmt.Sprintf("any token that it created and that the restored tokens directory lacks, until %s or the revocation of the payment key",
+	return []string{fmt.Sprintf("any token that it created or payment that it approved and that a new or restored tokens directory lacks, until %s or the revocation of the payment key",
 		time.UnixMilli(maxExpiryMs).UTC().Format(time.RFC3339Nano))}
 }
 
