@@ -215,6 +215,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Release 0.4.0 on one machine](measurements/release-0.4.0-one-machine.md): 25 nodes on real packets, and the capacity beside release 0.3.0. *Release 0.4.0.*
 - [The published figures of releases 0.2.0 and 0.3.0](measurements/earlier-published-figures.md): up to 1,000 nodes at an MTU of 60,000, and the scenarios that were not repeated. *Releases 0.2.0 and 0.3.0.*
 - [What breaks first as the network ages and grows](measurements/aging.md): five failures that come with a ledger's age. *Release 0.3.0; each has a later decision.*
+- [Where the time goes](measurements/where-the-time-goes.md): the stages of a transfer on 50 nodes of one machine, with [its script](measurements/where-the-time-goes.py).
 
 ### CPU time and throughput
 
@@ -257,6 +258,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [An independent test of old IDs and of the recovery of own entries](reviews/independent-test-of-old-ids.md): no double payment, lost entry or wrong response. *Builds of 0.4.0.*
 - [An independent test of payment files, protobuf and the capacity](reviews/independent-test-of-files.md): no double payment or wrong response, and a larger burst rejected. *Builds of 0.4.0.*
 - [The testers' reproducers on release 0.4.0](reviews/reproducers-on-version-4.md): no double payment, loss or wrong answer in 201 scripts; on TCP with loss, a crashed third is slower than in 0.3.0.
+- [Leads on release 0.4.0](reviews/leads-on-release-0-4-0.md): unconfirmed leads, what held, and the bugs that need protocol version 5. *Release 0.4.0.*
 
 ## Bugs
 
@@ -269,6 +271,47 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [A Byzantine region kept its quarantine away](bugs/byzantine-region-voids-reports.md): replaced by acknowledged citations; [what remains](decisions/consensus/coordination-on-real-links.md#on-the-machines).
 - [Network change is slow](bugs/network-change-is-slow.md): reduced, and still open.
 - [A row that was pending at the activation paid beside its variant](bugs/row-pending-at-activation.md): the double payment is fixed; its rule causes the open `version-3-transfer-resembles-row`.
+- [blocked-udp-with-loss.patch](bugs/blocked-udp-with-loss.patch): an attempt at the first bug of this list; not adopted.
+- [After a failover, `after` overtook the rows before a final row](bugs/after-final-row-loses-order.md): open, or partly fixed.
+- [The scope that a limited token needs for decisions also approves payments](bugs/approve-scope-grants-approvals.md): open, or partly fixed.
+- [Concurrent files reject one separate equal payment](bugs/concurrent-files-reject-separate-payment.md): open, or partly fixed.
+- [An offer that expired unused stayed charged](bugs/daily-limit-overcharges.md): open, or partly fixed.
+- [Datagram acknowledgments kept a dead TCP connection open](bugs/datagrams-hide-dead-tcp-connection.md): open, or partly fixed.
+- [A false total lets returns exceed their transfer](bugs/evicted-total-permits-excess-return.md): open, or partly fixed.
+- [After 10,000 tokens, a member could never create another](bugs/expired-tokens-block-token-creation.md): open, or partly fixed.
+- [A faulty node without a role had an old ID paid again](bugs/faulty-node-pays-old-id-again.md): open, or partly fixed.
+- [One member's rows can evict another's fingerprints](bugs/fingerprint-eviction-rejects-rows.md): open, or partly fixed.
+- [A former issuer's money cannot be redeemed](bugs/former-issuer-money-is-unredeemable.md): open, or partly fixed.
+- [With half of the producers down, transfers of 2 KB waited ever longer, and none was refused](bugs/half-of-producers-down-collapses.md): open, or partly fixed.
+- [With twice as many signers as producers, packet loss demotes honest producers](bugs/honest-producers-get-demoted.md): open, or partly fixed.
+  - [honest-producers-get-demoted.patch](bugs/honest-producers-get-demoted.patch): an attempt that was not adopted.
+- [A node with a full disk cannot start if it keeps a later archive segment, but not the first](bugs/keeper-of-later-segment-cannot-start.md): open, or partly fixed.
+- [A rerun at a lagging node reported a paid row as new](bugs/lagging-rerun-reports-new-payment.md): open, or partly fixed.
+- [The signers of lost entries could never be removed](bugs/last-holder-cannot-be-removed.md): open, or partly fixed.
+- [A key revocation that waited at a crashed node revoked the member's next key](bugs/late-revocation-revokes-new-key.md): open, or partly fixed.
+- [Lying signers hold most producers](bugs/lying-signers-hold-most-producers.md): open, or partly fixed.
+- [2,000 concurrent small lists of one token get 429](bugs/many-small-lists-refused.md): open, or partly fixed.
+- [The runbook forked the ledger below a subscriber's newest backup](bugs/newest-backup-of-subscriber-is-lost.md): open, or partly fixed.
+- [A node of 0.4.0 records the new command's stated IDs as derived](bugs/old-node-refuses-separate-payment.md): open, or partly fixed.
+- [An old proposal reverted a later suspension](bugs/old-proposal-reverts-suspension.md): open, or partly fixed.
+- [One token's bulk requests cause 429 for another token](bugs/one-token-takes-member-capacity.md): open, or partly fixed.
+- [A paid transfer had an unknown outcome although its creditor could prove it](bugs/outcome-unknown-forever.md): open, or partly fixed.
+- [An override by root leaves files that the service cannot read](bugs/override-as-root-stops-node.md): open, or partly fixed.
+- [The client took its own large request for a lagging node](bugs/own-upload-looks-like-lag.md): open, or partly fixed.
+- [Without a payment key, a transfer stays pending](bugs/pending-without-payment-key.md): open, or partly fixed.
+- [The ledger never resumed if the newest backup had pruned past the others](bugs/pruned-newest-backup-blocks-recovery.md): open, or partly fixed.
+- [A removed machine revoked the member's tokens at a node that was behind](bugs/removed-machine-reaches-lagging-node.md): open, or partly fixed.
+- [A stolen token's reserved transfer paid after the token's revocation](bugs/reserved-transfer-pays-after-revocation.md): open, or partly fixed.
+- [A paid ID got a rejection with a retry ID](bugs/reused-id-reports-last-use.md): open, or partly fixed.
+- [Timeouts by `settle_by` starve all other timeouts](bugs/settle-by-timeouts-starve-policy-timeouts.md): open, or partly fixed.
+- [After a lost disk, signed offers could not be listed](bugs/signed-offers-are-not-recoverable.md): open, or partly fixed.
+- [With a secondary node, a large request through nginx never completes on a slow link](bugs/slow-upload-through-nginx.md): open, or partly fixed.
+- [A thief used up the member's updates, and the runbook then stopped its payments](bugs/thief-uses-up-key-updates.md): open, or partly fixed.
+- [Headers, unread bodies and earlier rows exhausted a node's memory](bugs/uncharged-request-memory.md): open, or partly fixed.
+- [A token that only a stopped node knew could not be revoked](bugs/unknown-token-cannot-be-revoked.md): open, or partly fixed.
+- [A stolen token's payment from release 0.3.0 paid after the token's fence](bugs/version-3-payment-survives-fence.md): open, or partly fixed.
+- [On version 3, a revoked token's unsent transfer paid](bugs/version-3-revocation-ends-no-payment.md): open, or partly fixed.
+- [A transfer of version 3 is rejected because a row paid the same amount](bugs/version-3-transfer-resembles-row.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 
@@ -722,6 +765,189 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [A node that began with a wrong clock paid beyond a daily limit](bugs/wrong-clock-breaks-daily-limit.md): fixed.
 - [Wrong clock returns earlier payment](bugs/wrong-clock-returns-earlier-payment.md): fixed.
 - [The amount 025,000 paid 25.00](bugs/zero-padded-amount-divided-by-1000.md): fixed.
+- [A protobuf upload that broke off behind HAProxy paid the rows that had arrived](bugs/aborted-protobuf-upload-pays-part.md): fixed.
+- [A payment had no log record after a blocked reader and a crash](bugs/access-log-loses-payment-records.md): fixed.
+- [After a restart, rows overtook the signed batch that they followed](bugs/after-signed-batch-lost-at-restart.md): fixed.
+- [Behind a body limit, later rows took the funds of a row that awaited approval](bugs/approval-order-breaks-behind-proxy.md): fixed.
+- [Archive files of an abandoned ledger were served as final](bugs/archive-copy-serves-abandoned-entries.md): fixed.
+- [A signer whose vote log hung was reported as voting](bugs/blocked-vote-log-counts-as-voting.md): fixed.
+- [Buffered batches freeze restarted node](bugs/buffered-batches-freeze-restarted-node.md): fixed.
+- [A bulk call kept an item's old refusal after its repeat had stored the item](bugs/bulk-keeps-refusal-of-paid-item.md): fixed.
+- [A cancellation let pending rows pay, and exited with 0](bugs/cancel-exits-zero-after-payment.md): fixed.
+- [A cancellation without a wait exited with 0 before the payment](bugs/cancel-without-wait-exits-zero.md): fixed.
+- [A listing had a row for a cancelled ID](bugs/cancelled-id-is-listed.md): fixed.
+- [The console showed a cancelled ID as final](bugs/cancelled-id-reads-final.md): fixed.
+- [A cancellation that held an expiry marker had two outcomes](bugs/cancelled-marker-has-two-outcomes.md): fixed.
+- [A cancelled payment still awaited its approval](bugs/cancelled-payment-awaits-approval.md): fixed.
+- [A cancelled transfer was listed against the description](bugs/cancelled-transfer-is-listed.md): fixed.
+- [A vote could lower a cap below the outstanding amount](bugs/cap-below-outstanding-amount.md): fixed.
+- [With packet loss, a region that was cut off caught up slowly or never](bugs/catch-up-ignores-datagrams.md): fixed.
+- [After a pause or a partition, catch-up waited 2 s at each missed epoch](bugs/catch-up-waits-at-each-epoch.md): fixed.
+- [Signers that restarted in a partition followed a later clock step](bugs/clock-step-in-partition-jumps-ledger-time.md): fixed.
+- [A lagging signer could not reach the last entries at a closing](bugs/closing-strands-lagging-member.md): fixed.
+- [A control sum admitted a cut last row](bugs/control-sum-admits-cut-row.md): fixed.
+- [A copy from before the first vote passed as the original](bugs/copy-without-votes-forks-ledger.md): fixed.
+- [A token signed beyond its daily limit after a lost disk and an overwritten tokens directory](bugs/daily-limit-spent-twice-after-overwrite.md): fixed.
+- [A datagram session kept the address of its first look-up](bugs/datagrams-keep-outdated-address.md): fixed.
+- [Later rows overtook a row with a dated ID](bugs/dated-row-is-overtaken.md): fixed.
+- [A secondary's console showed its dead primary as healthy](bugs/dead-primary-looks-healthy.md): fixed.
+- [A deadline followed the time zone of the command's machine](bugs/deadline-follows-machine-time-zone.md): fixed.
+- [Acceptances waited behind payments that were over the quota](bugs/decisions-wait-in-shared-sequence.md): fixed.
+- [A late decline hid a signed counter leg from its approver's revocation](bugs/decline-hides-approved-counter-leg.md): fixed.
+- [A decline succeeded although its payment was final](bugs/decline-succeeds-for-paid-transfer.md): fixed.
+- [The console showed a recall as if money had moved](bugs/declined-recall-looks-paid.md): fixed.
+- [Two defects passed the check of a file](bugs/defective-file-is-sent-in-part.md): fixed.
+- [Destroying the old private key stopped the signer service](bugs/destroyed-old-key-stops-signer.md): fixed.
+- [A CSV file with CR CR LF was refused](bugs/doubled-carriage-return-is-refused.md): fixed.
+- [An earlier command paid a file of version 3 again](bugs/earlier-command-pays-version-3-file.md): fixed.
+- [A repeat with an earlier `settle_by` was acknowledged](bugs/earlier-settle-by-is-ignored.md): fixed.
+- [Producers with empty blocks held every block at the base limit](bugs/empty-blocks-prevent-growth.md): fixed.
+- [A node with an empty disk served the opening balance after 30 s without peers](bugs/empty-node-answers-after-stall-timeout.md): fixed.
+- [The flag that a recurring file needs let its rerun pay twice](bugs/equal-payments-flag-disables-all-checks.md): fixed.
+- [Equivocators block preferences](bugs/equivocators-block-preferences.md): fixed.
+- [One expired governance action made every later audit fail](bugs/expired-governance-action-breaks-audit.md): fixed.
+- [Through a failover node, a reservation's event had its later refusal's `retry_id`](bugs/failover-event-shows-later-outcome.md): fixed.
+- [A failover node passed off its own cancellation as the rejection of a paid batch](bugs/failover-node-forges-rejection.md): fixed.
+- [With two failover nodes, a quiet member's stream never reached its next event](bugs/failover-stream-restarts-its-scan.md): fixed.
+- [One member's false claim hid lost entries](bugs/false-claim-hides-unavailable-entries.md): fixed.
+- [A failover node lengthened its own turns with events that did not exist](bugs/false-events-lengthen-failover-turns.md): fixed.
+- [False queue delays refuse payments](bugs/false-queue-delays-refuse-payments.md): fixed.
+- [False quota notices refuse payments](bugs/false-quota-notices-refuse-payments.md): fixed.
+- [Three members without a role limited every signer's uplink to 8 Mbit/s](bugs/false-train-timings-throttle-uplinks.md): fixed.
+- [A paid file that was exported with new IDs paid twice](bugs/file-with-new-ids-pays-twice.md): fixed.
+- [`restore --fill-gaps` imported entries that the ledger did not have](bugs/fill-gaps-imports-abandoned-entries.md): fixed.
+- [A new client read credits without memos, although its member's other node had them](bugs/first-stream-loses-memos.md): fixed.
+- [A restored tokens directory hides an approval from its approver's revocation](bugs/forgotten-approval-pays.md): fixed.
+- [A revocation missed a descendant that a restored tokens directory lacked](bugs/forgotten-descendant-pays.md): fixed.
+- [A subscriber with a full disk could not start to delete its archive](bugs/full-disk-cannot-delete-surplus-archive.md): fixed.
+- [A keeper with a full disk could not start](bugs/full-disk-node-cannot-start.md): fixed.
+- [A proxy's 504 became a permanent refusal of a transfer that paid](bugs/gateway-error-is-final-refusal.md): fixed.
+- [Hidden blocks stall finality](bugs/hidden-blocks-stall-finality.md): fixed.
+- [A vote log from before the first start was only flagged as a copy](bugs/image-before-first-start-skips-recovery.md): fixed.
+- [Incoming memos stall finality](bugs/incoming-memos-stall-finality.md): fixed.
+- [An intermediate certificate expired without a warning](bugs/intermediate-certificate-expires-unwarned.md): fixed.
+- [Small bulk requests with invalid items exhausted a node's memory](bugs/invalid-bulk-items-exhaust-memory.md): fixed.
+- [A revocation at a node without a payment key succeeded without a fence](bugs/keyless-node-revocation-has-no-fence.md): fixed.
+- [`/v1/transfers/known` served memos without the lease, and logged `reads_memos=false`](bugs/known-ids-memos-skip-log-and-lease.md): fixed.
+- [The list of known IDs refused clients in other languages](bugs/known-ids-refuse-other-clients.md): fixed.
+- [A cancellation at a lagging node hid a paid retry](bugs/lagging-cancellation-hides-paid-retry.md): fixed.
+- [A ledger page got a permanent 410 while its keepers lagged](bugs/lagging-keepers-cause-permanent-410.md): fixed.
+- [A node that had not seen the new payment key revoked without a fence](bugs/lagging-node-revokes-without-fence.md): fixed.
+- [An outbox behind its store reported an overload](bugs/lagging-outbox-reports-false-overload.md): fixed.
+- [1,060 large entries of one member made the export fail forever](bugs/large-payloads-block-audit-export.md): fixed.
+- [One late checkpoint at the secondary ended the primary's readiness hold](bugs/late-checkpoint-ends-readiness-hold.md): fixed.
+- [A node with a late clock marked an old checkpoint as current](bugs/late-clock-marks-old-checkpoint-current.md): fixed.
+- [Ten members kept a wiped node from recovering its history](bugs/member-requests-starve-backfill.md): fixed.
+- [A memo changed the result of the manual's reconciliation](bugs/memo-changes-documented-reconciliation.md): fixed.
+- [Bulk repeats of final transfers got 429](bugs/merged-repeats-are-refused-in-overload.md): fixed.
+- [A poll paid a transaction whose retry was cancelled](bugs/message-retries-cancelled-retry.md): fixed.
+- [The message route missed a retried original without read_memos](bugs/message-route-misses-retried-original.md): fixed.
+- [A node that missed a third node admitted too large a share](bugs/missed-third-node-raises-daily-limit.md): fixed.
+- [A removed member's transfer expired without an event](bugs/missing-expiry-events.md): fixed.
+- [A node without the newest memo key responded with 503 for rows that it paid](bugs/missing-memo-key-refuses-paid-rows.md): fixed.
+- [An outage of the module during the login was taken for a wrong PIN](bugs/module-outage-at-login-stops-signer.md): fixed.
+- [A first secondary ended the refunds of earlier payments](bugs/new-secondary-ends-limit-refunds.md): fixed.
+- [A secondary without tokens does not end a revoked token's descendants](bugs/new-secondary-misses-descendant.md): fixed.
+- [A subscriber that became a signer deleted unconfirmed entries](bugs/new-signer-prunes-unconfirmed-entries.md): fixed.
+- [`after` with the nil UUID was ignored](bugs/nil-after-drops-order.md): fixed.
+- [A note could have the nil UUID](bugs/note-accepts-nil-id.md): fixed.
+- [Old block limit splits mixed network](bugs/old-block-limit-splits-mixed-network.md): fixed.
+- [The command of 0.3.0 reported a paid row as rejected](bugs/old-command-misreports-retried-row.md): fixed.
+- [After a return to an old disk image, the list of signed offers looked complete](bugs/old-image-hides-signed-offer.md): fixed.
+- [The console gave an old row the time of the click](bugs/old-row-gets-new-time.md): fixed.
+- [After an older tokens directory was put back, a revocation missed the newer token of that name](bugs/older-tokens-directory-weakens-fence.md): fixed.
+- [One start without the vote log erased the watermark](bugs/one-start-erases-vote-watermark.md): fixed.
+- [One token took the whole memory budget](bugs/one-token-takes-memory-budget.md): fixed.
+- [Ordered transfers forgot their doubt when a request was split](bugs/ordered-split-forgets-doubt.md): fixed.
+- [An outdated proof store emptied the statements of closed periods](bugs/outdated-proof-store-empties-statements.md): fixed.
+- [The status asked for a vote that the node refuses](bugs/outdated-proposal-wants-vote.md): fixed.
+- [A restore with `cp -a` over the tokens directory passed as the original](bugs/overwritten-directories-fork-ledger.md): fixed.
+- [The posting table left an accepted transfer between own accounts in suspense](bugs/own-reservation-never-clears-suspense.md): fixed.
+- [A streamed response broke at a decision whose transfer was in a gap](bugs/page-with-memo-in-gap-aborts.md): fixed.
+- [With a short duplicate window, a paid ID got a second entry](bugs/paid-id-expires-with-short-window.md): fixed.
+- [The console showed a payment as rejected although its retry had paid](bugs/paid-retry-reads-rejected.md): fixed.
+- [A party that had skipped a part of the ledger could not return its memos](bugs/party-with-outage-cannot-return-memos.md): fixed.
+- [The repeat of a pending acceptance got 422](bugs/pending-acceptance-repeat-is-refused.md): fixed.
+- [The pending listing omitted a tentative transfer](bugs/pending-listing-omits-tentative.md): fixed.
+- [A return with NOTPROVIDED paid again at a node of 0.4.0](bugs/placeholder-return-pays-twice-at-old-node.md): fixed.
+- [`/v1/positions` refused a later `from` permanently](bugs/positions-refuse-from-permanently.md): fixed.
+- [An ID that was dated ahead paid in the hour after the activation](bugs/premature-id-pays-at-activation.md): fixed.
+- [A client with a secondary node stayed on a dead connection](bugs/probe-hides-dead-connection.md): fixed.
+- [Every probe failed with a zero `http.Transport` behind a proxy](bugs/probes-fail-with-plain-transport.md): fixed.
+- [Signers that replaced their machines discarded the only whole copies](bugs/promotions-discard-unarchived-entries.md): fixed.
+- [No step verified an old receipt after pruning and a key rotation](bugs/pruned-receipt-fails-trusted-checkpoint.md): fixed.
+- [The Go client read from before what it had seen](bugs/reads-go-backward-after-failover.md): fixed.
+- [The receipt of a transfer that was reserved before a gap got 410](bugs/receipt-across-backfilled-gap-is-gone.md): fixed.
+- [Reconnects queue unbounded frames](bugs/reconnects-queue-unbounded-frames.md): fixed.
+- [An unpaid row was refused because another row took its ordinal](bugs/refusal-blocks-unpaid-row.md): fixed.
+- [An operation that version 3 refused expired at the activation](bugs/refused-batch-row-expires-at-activation.md): fixed.
+- [Refused counter legs made a healthy external signer count as unavailable](bugs/refused-counter-legs-disable-signer.md): fixed.
+- [A refused ID was consumed when its batch was relayed](bugs/refused-id-expires-after-relay.md): fixed.
+- [A row that was refused retryably did not hold back the later ones](bugs/refused-row-is-overtaken.md): fixed.
+- [One rejected operation blocked another member's stream at every failover node](bugs/rejected-entry-blocks-failover-stream.md): fixed.
+- [Timeouts and refusals were in no metric](bugs/rejected-reservations-raise-no-alert.md): fixed.
+- [The client of 0.3.0 reported an expired transfer as pending again](bugs/released-client-reverses-expiry.md): fixed.
+- [A copy that release 0.4.0 initialized passes as the original](bugs/released-copy-without-votes-forks-ledger.md): fixed.
+- [The retry of a row of version 3 refused its file's equal row](bugs/released-file-blocks-own-equal-row.md): fixed.
+- [A file that 0.4.0 had paid got another memo](bugs/released-file-memo-changes.md): fixed.
+- [A memo with lone carriage returns differed from that of 0.4.0](bugs/released-memo-with-carriage-returns-pays-twice.md): fixed.
+- [A member that was removed while down never learned its last outcomes](bugs/removed-member-cannot-read-archived-entries.md): fixed.
+- [A removed member's node could not revoke tokens after a restart](bugs/removed-member-cannot-revoke.md): fixed.
+- [A removed member got no report of a file with a reserved row](bugs/removed-member-gets-no-report.md): fixed.
+- [A removed node of release 0.4.0 reported a paid transfer as expired](bugs/removed-node-of-release-4-denies-payment.md): fixed.
+- [A removed secondary halved a daily limit days later](bugs/removed-secondary-keeps-share-days-later.md): fixed.
+- [A bulk item with many empty charges exhausted a node's memory](bugs/repeated-field-exhausts-memory.md): fixed.
+- [A returning signer could not catch up from promoted secondaries](bugs/replaced-primaries-strand-returning-signer.md): fixed.
+- [A replayed cutoff dropped later transfers](bugs/replayed-cutoff-drops-transfer.md): fixed.
+- [A member that filled its own uplink resent until almost nothing became final](bugs/resends-collapse-full-uplink.md): fixed.
+- [A restarted subscriber claimed entries whose memos it lacked](bugs/restarted-keeper-claims-missing-memos.md): fixed.
+- [A restore gave paid transfers a second entry](bugs/restore-expires-paid-transfer.md): fixed.
+- [A backup lost its outbox after a rotation of the payment key](bugs/restore-sets-outbox-aside.md): fixed.
+- [After a split on long paths, all nodes refused payments for 19 s more](bugs/resumption-waits-for-tcp.md): fixed.
+- [A retried return without a RtrId paid again with one](bugs/retried-return-pays-twice.md): fixed.
+- [A retry link made the console's next look-up fail](bugs/retry-link-breaks-lookup.md): fixed.
+- [The retry of rows that had passed the check was refused](bugs/retry-of-separate-rows-is-refused.md): fixed.
+- [A late retry of a row with an ID paid what another file had paid](bugs/retry-of-stated-id-pays-twice.md): fixed.
+- [A retry paid an export that the command of 0.4.0 had sent](bugs/retry-pays-export-of-old-command.md): fixed.
+- [A RtrId of NOTPROVIDED counted as an ID](bugs/return-id-not-provided.md): fixed.
+- [A return was ambiguous although its original amount selected one transfer](bugs/return-ignores-original-amount.md): fixed.
+- [A node that was catching up hid its use of an approval](bugs/returning-node-hides-used-approval.md): fixed.
+- [One signer without snapshots kept a returning quorum stalled](bugs/returning-signer-refuses-snapshot.md): fixed.
+- [An approval by a stolen token outlasted that token's revocation](bugs/revoked-approver-approval-pays.md): fixed.
+- [A revoked payment key hid a file's outcomes](bugs/revoked-key-hides-file-outcomes.md): fixed.
+- [After a lost machine, a revoked token created a valid one](bugs/revoked-token-creates-token-at-empty-node.md): fixed.
+- [A revoked token read at a cut-off node without a time limit](bugs/revoked-token-reads-at-cut-off-node.md): fixed.
+- [A revoked token revoked the member's tokens through a node that was behind](bugs/revoked-token-revokes-tokens.md): fixed.
+- [A row was overtaken after a loss of the state](bugs/rows-reordered-after-state-loss.md): fixed.
+- [A search listed an expiry before its paid retry](bugs/search-lists-expiry-before-paid-retry.md): fixed.
+- [`init` on a ledger that had run created an intact vote log](bugs/second-init-looks-intact.md): fixed.
+- [A second upgrade refunded a token's unpaid payments again](bugs/second-upgrade-refunds-daily-limit.md): fixed.
+- [`update --secondary` published keys that the secondary had not loaded](bugs/secondary-rotation-locks-node-out.md): fixed.
+- [A separate payment hid an earlier one of the same reference](bugs/separate-payment-hides-repeated-reference.md): fixed.
+- [An empty node took a snapshot of a short ledger](bugs/short-ledger-is-not-replayed.md): fixed.
+- [With the minimum `stall_timeout`, a healthy idle network refused transfers](bugs/short-stall-timeout-refuses-idle-payments.md): fixed.
+- [A row that a shorter file had dropped paid again](bugs/shortened-file-pays-retried-row.md): fixed.
+- [Signers start nominations apart](bugs/signers-start-nominations-apart.md): fixed.
+- [A failover node that sent only a header held a batch for 36 s](bugs/slow-failover-body-delays-batch.md): fixed.
+- [A failover node that delayed its receipts kept a stream beyond its turn](bugs/slow-receipts-hold-failover-stream.md): fixed.
+- [One slow member stopped the downloads of its region](bugs/slow-source-stops-archive-download.md): fixed.
+- [Small lists without a length used up a token's memory budget](bugs/small-lists-without-length-refused.md): fixed.
+- [Below an MTU of 1,231 bytes, the kernel refused every segmented write](bugs/small-mtu-drops-segmented-datagrams.md): fixed.
+- [A cut-off node blamed the signers](bugs/status-blames-signers-for-missing-producers.md): fixed.
+- [The status omitted the archive until the first poll](bugs/status-omits-archive-before-first-poll.md): fixed.
+- [Where `statx` failed, file copies passed as originals](bugs/statx-error-disables-copy-detection.md): fixed.
+- [A token that may pay 1 USD ended any payment](bugs/submit-token-cancels-any-payment.md): fixed.
+- [A successor's payments file lacked cancelled rows](bugs/successor-misses-cancelled-row-content.md): fixed.
+- [A successor paid an ID that had expired before version 4](bugs/successor-pays-expired-id.md): fixed.
+- [A successor credited closed and screened accounts at once](bugs/successor-reopens-closed-accounts.md): fixed.
+- [A repeated pacs.004 returned another payment on a successor](bugs/successor-repeats-return.md): fixed.
+- [A suspended member could not follow the runbook for a stolen administration key](bugs/suspended-member-cannot-follow-runbook.md): fixed.
+- [A member history that lost its backfilled end looked complete](bugs/truncated-history-hides-backfilled-entries.md): fixed.
+- [Two rows were reported final for one payment](bugs/two-rows-share-one-payment.md): fixed.
+- [With 8 failover nodes, a batch with undated IDs failed without one request](bugs/undated-batch-skips-own-node.md): fixed.
+- [Unmerged blocks censor payment](bugs/unmerged-blocks-censor-payment.md): fixed.
+- [A keeper claimed a file that it could not open, and exited](bugs/unreadable-archive-file-stops-keeper.md): fixed.
+- [A node kept the rate of a slow uplink for three minutes](bugs/uplink-limit-outlasts-slow-link.md): fixed.
 
 ### Defects in tests
 
