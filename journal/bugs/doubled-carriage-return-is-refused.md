@@ -8,6 +8,6 @@
 
 **Fix.** Carriage returns before a line feed are one line ending. A lone one ends a line if the first line ends so, or most do.
 
-**Cost.** A quoted memo with CR CR LF inside now reads as a line feed, so a file with one that 0.4.0 started is refused as changed.
+**Cost.** It changed quoted memos that 0.4.0 had paid, which took three more fixes: [the first](released-file-memo-changes.md), [the second](released-memo-with-carriage-returns-pays-twice.md) and [the third](carriage-return-in-first-line-pays-twice.md).
 
 **Test.** `TestEveryLineEndingGivesTheSameCells`.

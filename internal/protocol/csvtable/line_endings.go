@@ -13,6 +13,8 @@ const maxCarriageReturnCount = 16
 type lineEndingNormalizer struct {
 	// loneCarriageReturn replaces a carriage return that no line feed follows.
 	loneCarriageReturn byte
+	// quotedCarriageReturn replaces a carriage return in a quoted cell if preservesQuotedText is set.
+	quotedCarriageReturn byte
 	// preservesQuotedText keeps the carriage returns in a quoted cell, which release 0.4.0 has sent as a part of a memo.
 	preservesQuotedText bool
 	isQuoted            bool
@@ -21,13 +23,16 @@ type lineEndingNormalizer struct {
 // newLineEndingNormalizer lets a lone carriage return end a line if start, the start of the file, has
 // one at the end of its first line or of most lines. Otherwise that character is a part of a cell.
 func newLineEndingNormalizer(start []byte) *lineEndingNormalizer {
-	normalizer := &lineEndingNormalizer{loneCarriageReturn: '\r'}
+	normalizer := &lineEndingNormalizer{loneCarriageReturn: '\r', quotedCarriageReturn: '\r'}
 	// Release 0.4.0 counts the carriage returns of CR LF too, and the memos that it has sent depend on the result.
 	hasManyCarriageReturns := bytes.Count(start, []byte("\r")) > 2*bytes.Count(start, []byte("\n"))
 	start, _, _ = transform.Bytes(normalizer, start) // Transform has no error of its own.
 	firstLine, _, _ := bytes.Cut(start, []byte("\n"))
 	if bytes.Contains(firstLine, []byte("\r")) || hasManyCarriageReturns {
 		normalizer.loneCarriageReturn = '\n'
+	}
+	if hasManyCarriageReturns {
+		normalizer.quotedCarriageReturn = '\n'
 	}
 	normalizer.preservesQuotedText = true
 	return normalizer
@@ -39,7 +44,7 @@ func (n *lineEndingNormalizer) Transform(destination, source []byte, isAtEOF boo
 	for ; readCount < len(source); readCount++ {
 		character := source[readCount]
 		if character == '\r' && n.isQuoted && n.preservesQuotedText {
-			character = n.loneCarriageReturn
+			character = n.quotedCarriageReturn
 		} else if character == '\r' {
 			lookahead := source[readCount:min(len(source), readCount+maxCarriageReturnCount+1)]
 			rest := bytes.TrimLeft(lookahead, "\r")

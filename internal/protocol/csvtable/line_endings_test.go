@@ -37,3 +37,12 @@ func TestManyLoneCarriageReturnsAreLineFeedsAsInRelease040(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, fmt.Sprint(cells), "one\ntwo\nthree")
 }
+
+func TestCarriageReturnInTheFirstLineChangesNoQuotedCell(t *testing.T) {
+	row := "a,1,\"one\rtwo\"\n"
+	for _, title := range []string{"\"Payments\rJanuary\"\n", "Payments\rJanuary\n"} {
+		cells, err := readCells(title + "credit_account,amount,memo\n" + row + row)
+		require.NoError(t, err, "%q", title)
+		require.Contains(t, fmt.Sprint(cells), "one\rtwo", "%q", title)
+	}
+}
