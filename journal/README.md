@@ -216,6 +216,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [The published figures of releases 0.2.0 and 0.3.0](measurements/earlier-published-figures.md): up to 1,000 nodes at an MTU of 60,000, and the scenarios that were not repeated. *Releases 0.2.0 and 0.3.0.*
 - [What breaks first as the network ages and grows](measurements/aging.md): five failures that come with a ledger's age. *Release 0.3.0; each has a later decision.*
 - [Where the time goes](measurements/where-the-time-goes.md): the stages of a transfer on 50 nodes of one machine, with [its script](measurements/where-the-time-goes.py).
+- [What the fixes after release 0.4.0 cost](measurements/cost-of-fixes.md): no measurable change without faults. *Commit 05dc639d.*
 
 ### CPU time and throughput
 
@@ -312,6 +313,8 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [A stolen token's payment from release 0.3.0 paid after the token's fence](bugs/version-3-payment-survives-fence.md): open, or partly fixed.
 - [On version 3, a revoked token's unsent transfer paid](bugs/version-3-revocation-ends-no-payment.md): open, or partly fixed.
 - [A transfer of version 3 is rejected because a row paid the same amount](bugs/version-3-transfer-resembles-row.md): open, or partly fixed.
+- [A returning secondary hides a forgotten approval](bugs/returning-secondary-hides-forgotten-approval.md): open.
+- [An unknown name gets 503 at a member without named tokens](bugs/unknown-name-gets-503-without-tokens.md): open.
 
 ### Stated as an assumption or a rule
 
@@ -948,6 +951,7 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [Unmerged blocks censor payment](bugs/unmerged-blocks-censor-payment.md): fixed.
 - [A keeper claimed a file that it could not open, and exited](bugs/unreadable-archive-file-stops-keeper.md): fixed.
 - [A node kept the rate of a slow uplink for three minutes](bugs/uplink-limit-outlasts-slow-link.md): fixed.
+- [A carriage return in the first line changed paid memos](bugs/carriage-return-in-first-line-pays-twice.md): fixed.
 
 ### Defects in tests
 
