@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -204,6 +203,7 @@ func TestOnlyNodeWithoutAPaymentKeyRevokesOnceNothingCanPay(t *testing.T) {
 	connectWithToken(t, node, client.TokenRequest{Name: "relay", Scopes: clerkRequest.Scopes})
 	require.NoError(t, revokeToken("relay"), "this node has signed nothing for it")
 	ledger.AdvanceTime(time.Hour + 2*protocol.MaxFinalityLag)
+	ledger.CommitOperations() // The outbox refuses a fence until it has a checkpoint of the new time.
 	require.NoError(t, revokeToken("clerk"), "its counter leg has expired")
 }
 
@@ -386,12 +386,8 @@ func checkForgottenDescendant(t *testing.T, restoreDirectory func(source, target
 	connectWithToken(t, node, client.TokenRequest{Name: "later", Scopes: clerkRequest.Scopes})
 	require.NoError(t, revokeToken("later"), "the directory has every token that it created")
 	ledger.AdvanceTime(time.Hour + 2*protocol.MaxFinalityLag)
-	err := revokeToken("clerk")
-	// The outbox refuses the fence until it has processed the checkpoint of the new time.
-	for deadline := time.Now().Add(time.Minute); err != nil && strings.Contains(err.Error(), "older than the maximum lifetime") && time.Now().Before(deadline); {
-		err = revokeToken("clerk")
-	}
-	require.NoError(t, err, "the counter leg has expired")
+	ledger.CommitOperations()
+	require.NoError(t, revokeToken("clerk"), "the counter leg has expired")
 }
 
 func TestRevocationOfAnApproverWaitsForTheApprovalsOfANodeThatIsBehind(t *testing.T) {
