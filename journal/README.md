@@ -315,6 +315,7 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [A transfer of version 3 is rejected because a row paid the same amount](bugs/version-3-transfer-resembles-row.md): open, or partly fixed.
 - [A returning secondary hides a forgotten approval](bugs/returning-secondary-hides-forgotten-approval.md): open.
 - [An unknown name gets 503 at a member without named tokens](bugs/unknown-name-gets-503-without-tokens.md): open.
+- [An unpaired quote in a title changes a memo that 0.4.0 paid](bugs/title-quote-changes-released-memo.md): open.
 
 ### Stated as an assumption or a rule
 
