@@ -6,3 +6,5 @@
 Payments of release 0.3.0 and earlier name no token, so a limited token also needs the scope to recall its own (`own-old-payment-needs-approve`).
 
 **Untried.** A scope for decisions alone.
+
+**Test.** It has no expected-failure test yet.

@@ -7,3 +7,5 @@
 **Cause.** Each such file now has [its own origin](file-with-new-ids-pays-twice.md), and execution compares single rows.
 
 **Open.** It is the cost of refusing a concurrent export with new IDs, and the reference states it. Execution cannot tell the two cases apart, since it does not see the file.
+
+**Test.** `TestKnownIssuesOfRealProcessesStillShow/concurrent-files-reject-separate-payment` shows what is open.

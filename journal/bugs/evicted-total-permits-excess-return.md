@@ -12,3 +12,5 @@
 
 Each member has the root of a sparse Merkle tree from a transfer's position to its evicted total. An eviction needs the path, which execution lacks, so evicted totals would instead have to be appended to a log per member, with proofs of the latest
 entry or of absence by position. That needs a design of its own, and a way to include the totals that version 4 has already evicted. No precise rule is proposed.
+
+**Test.** `TestKnownIssuesOfTheAPIStillShow/evicted-total-permits-excess-return` shows what is open.

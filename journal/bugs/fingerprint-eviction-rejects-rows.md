@@ -12,3 +12,5 @@
 
 Keep the evicted slot per member. When a chain block's fingerprints are evicted, set that slot only for the members that had one in the block, and compare an operation's `CheckedSlot` with its own member's.
 At the activation, every member's slot is the common one. A row is then rejected only if a fingerprint of its own member, from after its check, was evicted. That still happens to a member with a large file in transit during another's flood.
+
+**Test.** `TestKnownIssuesOfTheAPIStillShow/fingerprint-eviction-rejects-rows` shows what is open.

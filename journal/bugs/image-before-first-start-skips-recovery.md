@@ -10,4 +10,4 @@
 
 **Cost.** This undoes `rollback-leaves-stale-watermark`, whose state cannot be told from an old image of 0.2.0. A signer that restored under 0.2.0 or earlier and upgrades again recovers from a quorum, unless its operator deleted `votes.watermark` at that restore.
 
-**Tests.** `TestImageFromBeforeTheFirstStartIsLost`, and the cases "a second init" and "an old log without an origin file" of `TestOnlyTheLogWithTheLatestVoteIsTrusted`. The last replaces `TestLogThatAnEarlierReleaseStartedAfterTheWatermarkStaysIntact`.
+**Tests.** `TestImageFromBeforeTheFirstStartIsLost`, and the cases "a second init" and "an old log without an origin file" of `TestOnlyTheLogWithTheLatestVoteIsTrusted`. The last replaces the test of a log that an earlier release started after the watermark.

@@ -7,3 +7,5 @@
 **Cause, by the code.** A pruning step spans the boundary of two segments, and fails as a whole with `ErrOnlyReserveLeft`. The oldest entry is still in the first segment, so `isKeeperOfOldestEntry` is false.
 
 **Untried.** End each step at a segment's boundary.
+
+**Test.** It has no expected-failure test yet.

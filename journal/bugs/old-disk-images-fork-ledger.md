@@ -52,7 +52,7 @@ The check compares device numbers. It cannot see that an image spans two volumes
 Found by an independent tester (a model), testing the operator's tools. After a return to 0.2.0 with a restore, the new log's locations
 started again, and the second upgrade took it for an old copy. With another signer down, finality stalled. A log that precedes the
 watermark and has no `origin` file is now only flagged as a copy. Deleting the watermark at the upgrade was rejected, since that would hide a
-return to an image from before it. The test is `TestLogThatAnEarlierReleaseStartedAfterTheWatermarkStaysIntact`.
+return to an image from before it. The test is `TestOnlyTheLogWithTheLatestVoteIsTrusted`, which [replaced the first one](image-before-first-start-skips-recovery.md).
 
 The same tester then broke that fix with a start that failed before the watermark was rewritten (`failed-start-discards-vote-log`). The stale watermark is now
 removed before `origin` is written.

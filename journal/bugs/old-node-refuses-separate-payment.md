@@ -8,3 +8,5 @@ The node of 0.4.0 also refuses the `--allow-equal-payments-before` that the refu
 **Cause.** That node hashes the origin `stated-ids:...` as a derived one, and the entry keeps it.
 
 **Open.** Nothing pays twice, and `--allow-equal-payments` passes. The upgrade guide says to upgrade the nodes first. Omitting the origin at such a node would let an export with new IDs pay twice there.
+
+**Test.** `TestKnownIssuesOfRealProcessesStillShow/old-node-refuses-separate-payment` shows what is open.

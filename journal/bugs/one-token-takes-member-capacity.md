@@ -7,3 +7,5 @@
 **Cause.** The peak rate has one bucket for the member. The outbox and the quotas have no share per token either.
 
 **Untried.** Refuse a token with recent load at a lower level of the bucket than the others.
+
+**Test.** It has no expected-failure test yet.

@@ -7,3 +7,5 @@
 **Cause.** Release 0.4.0 only appended to the log. The command now replaces `votes/identity`, `votes/origin` and `continuity`.
 
 **Open.** The runbook runs the command as the node's user, as the manual does for `init` and `restore`. Nothing is lost, and the error names the file whose owner must be changed.
+
+**Test.** It has no expected-failure test yet.

@@ -6,3 +6,5 @@
 The request takes 20 s without a secondary node, or with a queue of 100 ms. With the documented unbuffered setting at 0.5 Mbit/s and 300 ms, the second attempt succeeded.
 
 **Probable cause.** nginx sends no frame while it buffers a body, so the client pings after 2 s, and the ping waits behind that body for longer than its timeout of 4 s.
+
+**Test.** It has no expected-failure test yet.

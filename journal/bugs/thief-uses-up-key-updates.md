@@ -13,3 +13,5 @@
 ## Rule for version 5
 
 When an enacted proposal changes a member's administration key, it deletes that member's entries in `updateUsage`, `validationUsage` and every `version3Usage`. A vote of two thirds bounds how often that happens.
+
+**Test.** `TestKnownIssuesOfRealProcessesStillShow/thief-uses-up-key-updates` shows what is open.

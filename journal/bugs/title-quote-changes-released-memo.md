@@ -9,3 +9,5 @@ A changed memo paid again in [a similar case](carriage-return-in-first-line-pays
 **Cause.** The title's quote inverts `lineEndingNormalizer.isQuoted` for the rest of the file.
 
 **Untried.** Three patches of the new rule each left a case. Reading every file as 0.4.0 does, and only dropping surplus carriage returns after a closing quote, may end the whole kind. The comparison should become a seeded test.
+
+**Test.** It has no expected-failure test yet.

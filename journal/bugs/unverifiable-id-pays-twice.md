@@ -20,8 +20,7 @@ proof for each report, since any member could otherwise block any payment, and n
 **Cost.** A round trip to the creditors per request at such a node, which includes every client-signed batch that a pruning node relays. With `accept_unverifiable_ids`, a creditor whose nodes are all
 down cannot be paid until one returns, and delays the request by 3 s.
 
-**Tests.** `TestNodeWithoutHistoryPaysNoIDThatItsCreditorHas`, `TestOwnUnverifiableIDWaitsForItsCreditorsReport`, `TestCreditorThatWillNeverReportBlocksNoPayment`, `TestQueriesOfOneNodeLeaveAnotherItsReserve`,
-`TestSilentCreditorOnlyDelaysAnotherMembersBatch`. The script `unverifiable-id-pays-twice.py` of `internal/lab/knownissues` shows the repeat for another creditor, and passes with `--creditor-down`.
+**Tests.** The five tests of that fix no longer existed in release 0.4.0.
 
 ## In release 0.4.0
 

@@ -11,3 +11,5 @@
 ## Rule for version 5
 
 None is needed. Version 5 follows only version 4, and the comparison ends `max_lifetime_ms` after the activation of version 4.
+
+**Test.** `TestKnownIssuesOfTheAPIStillShow/version-3-transfer-resembles-row` shows what is open.
