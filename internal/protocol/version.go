@@ -7,9 +7,10 @@ const (
 	Version2 = 2
 	Version3 = 3
 	Version4 = 4
+	Version5 = 5
 
 	// LatestVersion is the highest version that this build runs and advertises. New ledgers start on it.
-	LatestVersion = Version4
+	LatestVersion = Version5
 )
 
 // IsVersion2 reports whether the rules of version 2 apply to the epoch.
@@ -20,3 +21,6 @@ func (c *Configuration) IsVersion3() bool { return c.ProtocolVersion >= Version3
 
 // IsVersion4 reports whether the rules of version 4 apply to the epoch. IsVersion3 then holds too.
 func (c *Configuration) IsVersion4() bool { return c.ProtocolVersion >= Version4 }
+
+// IsVersion5 reports whether the rules of version 5 apply to the epoch. IsVersion4 then holds too.
+func (c *Configuration) IsVersion5() bool { return c.ProtocolVersion >= Version5 }

@@ -141,7 +141,7 @@ func (r *run) startLateSupporters(ctx context.Context, voters []*node, change *g
 func buildChange(current *protocol.Configuration, fault labnet.Fault) *governance.Change {
 	change := &governance.Change{}
 	if fault.Action == labnet.ActionActivate {
-		change.ProtocolVersion = protocol.LatestVersion
+		change.ProtocolVersion = current.ProtocolVersion + 1
 	}
 	for index, member := range current.Members {
 		switch isListed := slices.Contains(fault.Members, index); {

@@ -19,7 +19,7 @@ const (
 	ActionRevoke = "revoke"
 	// ActionRotate replaces the identity, consensus, payment and memo keys of Members, once.
 	ActionRotate = "rotate"
-	// ActionActivate activates the latest protocol version.
+	// ActionActivate activates the next protocol version.
 	ActionActivate = "activate"
 )
 

@@ -54,7 +54,7 @@ func traceAttack(t *testing.T, name string, version uint32, seed uint64) (trace 
 			if direct, _ := message.(*byzantine.BlockMessage); direct == firstDeliveries[hash] { // Both are nil for a broadcast.
 				firstRegions[hash][region] = true
 			}
-			trace.hasLargeBlock = trace.hasLargeBlock || sizeBytes > map[uint32]int{protocol.Version3: 2_000_000, protocol.Version4: 1_300_000}[version]
+			trace.hasLargeBlock = trace.hasLargeBlock || sizeBytes > map[uint32]int{protocol.Version3: 2_000_000, protocol.Version4: 1_300_000, protocol.Version5: 1_300_000}[version]
 		}
 		switch message := message.(type) {
 		case *byzantine.BlockMessage:

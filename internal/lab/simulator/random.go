@@ -23,12 +23,18 @@ type scenarioGenerator struct {
 // NewRandomConfig returns a small network with random faults, all derived from seed. The Byzantine members, and
 // the nodes that lose their disks, stay within a third of the signers, so the run must be safe
 // throughout and live after the faults end.
-// Half of the networks start on the previous protocol version, and activate the latest one by vote.
+// Half of the networks activate protocol version 4 or 5 by vote, and the others start on one of the two.
 func NewRandomConfig(seed uint64) Config {
 	g := drawScenario(seed)
-	if g.IntN(4) < 2 {
-		g.config.ProtocolVersion = protocol.OldestLiveVersion
-		g.drawActivation(protocol.LatestVersion)
+	switch g.IntN(4) {
+	case 0:
+		g.config.ProtocolVersion = protocol.Version3
+		g.drawActivation(protocol.Version4)
+	case 1:
+		g.config.ProtocolVersion = protocol.Version4
+		g.drawActivation(protocol.Version5)
+	case 2:
+		g.config.ProtocolVersion = protocol.Version4
 	}
 	return g.config
 }

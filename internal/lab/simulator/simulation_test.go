@@ -37,7 +37,7 @@ func runOrFail(t *testing.T, config Config) Result {
 	return result
 }
 
-// runOnEachVersion runs test in parallel for each protocol version that this build runs. The older one needs the full tier.
+// runOnEachVersion runs test in parallel for each protocol version that this build runs. The older ones need the full tier.
 func runOnEachVersion(t *testing.T, test func(t *testing.T, version uint32)) {
 	for version := uint32(protocol.OldestLiveVersion); version <= protocol.LatestVersion; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
@@ -51,7 +51,7 @@ func runOnEachVersion(t *testing.T, test func(t *testing.T, version uint32)) {
 }
 
 // liveVersions are the protocol versions that this build runs.
-var liveVersions = []uint32{protocol.OldestLiveVersion, protocol.LatestVersion}
+var liveVersions = []uint32{protocol.Version3, protocol.Version4, protocol.Version5}
 
 // runVersion is runOrFail with version in genesis.
 func runVersion(t *testing.T, version uint32, config Config) Result {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/byzantine"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -46,14 +45,15 @@ func TestSignerWithALostLogSoonCompletesQuorums(t *testing.T) {
 
 func TestActivationRefusesNoTransfer(t *testing.T) {
 	t.Parallel()
-	config := newTenSignerConfig(20*time.Second, Fault{Kind: FaultEpochChange, At: 8 * time.Second, Change: &governance.Change{ProtocolVersion: protocol.LatestVersion}})
-	config.ProtocolVersion = protocol.OldestLiveVersion
-	result := runOrFail(t, config)
-	if refusalCount := countBetween(result.RefusalTimes, 5*time.Second, forever); result.FinalEpoch != 1 || refusalCount > 0 {
-		t.Errorf("the final epoch is %d with %d refusals, expected epoch 1 and none", result.FinalEpoch, refusalCount)
+	for _, version := range liveVersions[1:] {
+		config := newTenSignerConfig(20*time.Second, Fault{Kind: FaultEpochChange, At: 8 * time.Second, Change: &governance.Change{ProtocolVersion: version}})
+		result := runVersion(t, version-1, config)
+		if refusalCount := countBetween(result.RefusalTimes, 5*time.Second, forever); result.FinalEpoch != 1 || refusalCount > 0 {
+			t.Errorf("version %d: the final epoch is %d with %d refusals, expected epoch 1 and none", version, result.FinalEpoch, refusalCount)
+		}
+		checkLatencyLimit(t, result, 1000, 5*time.Second, 3*time.Second)
+		checkLatencyLimit(t, result, 990, 12*time.Second, 1200*time.Millisecond)
 	}
-	checkLatencyLimit(t, result, 1000, 5*time.Second, 3*time.Second)
-	checkLatencyLimit(t, result, 990, 12*time.Second, 1200*time.Millisecond)
 }
 
 func TestSlotVotesResumeAfterASplit(t *testing.T) {

@@ -84,6 +84,13 @@ func NewVersion4Fixture(memberCount, producerCount, signerCount int) *Fixture {
 	return fixture
 }
 
+// NewVersion5Fixture is NewFixture for a network that starts on protocol version 5.
+func NewVersion5Fixture(memberCount, producerCount, signerCount int) *Fixture {
+	fixture := NewFixture(memberCount, producerCount, signerCount)
+	fixture.Genesis.Configuration.ProtocolVersion = protocol.Version5
+	return fixture
+}
+
 // NewMember returns a member without roles, with the keys that GetSeed derives for index.
 func NewMember(index protocol.MemberIndex) protocol.Member {
 	memoSeed := GetSeed(index, "memo")

@@ -66,7 +66,7 @@ func (s *governanceService) guardAction(head *ledger.Summary, member protocol.Me
 	if proposal := findProposal(proposals, change); proposal != nil && action.Change != nil && head.Governance.CheckRevisions(proposal, change, current) == nil {
 		historyErr = s.guardOpenProposal(current, proposal, change)
 	}
-	if err := errors.Join(governance.CheckConfiguration(current, next), historyErr,
+	if err := errors.Join(governance.CheckConfiguration(current, next), governance.CheckVersionStep(current, next), historyErr,
 		governance.CheckMergeCapacity(&current.Parameters, &next.Parameters, s.Network.Timing)); err != nil {
 		return err
 	}

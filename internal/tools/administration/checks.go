@@ -2,6 +2,7 @@ package administration
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -44,7 +45,7 @@ func (s *State) CheckChange(member protocol.MemberIndex, action governance.Actio
 	if err != nil {
 		return err
 	}
-	return governance.CheckConfiguration(s.Current, next)
+	return errors.Join(governance.CheckConfiguration(s.Current, next), governance.CheckVersionStep(s.Current, next))
 }
 
 func (s *State) checkOwner(member protocol.MemberIndex) error {
