@@ -88,20 +88,16 @@ func NewReader(file io.Reader, columns []Column) (*Reader, error) {
 	if bytes.IndexByte(start, 0) >= 0 {
 		return nil, errors.New(`the file is not text in UTF-8; save it as "CSV UTF-8"`)
 	}
-	normalizer := newLineEndingNormalizer(start)
-	if start, _, err = transform.Bytes(normalizer, start); err != nil {
-		return nil, err
-	}
-	text = bufio.NewReader(transform.NewReader(text, normalizer))
-	lines := strings.SplitAfterN(string(start), "\n", maxHeaderRowNumber+1)
-	found, err := findHeader(lines[:min(len(lines), maxHeaderRowNumber)], columns)
+	found, transformer, rowOffset, err := locateHeader(start, columns)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := text.Discard(len(strings.Join(lines[:found.rowNumber], ""))); err != nil {
+	text = bufio.NewReader(transform.NewReader(text, transformer))
+	if _, err := text.Discard(rowOffset); err != nil {
 		return nil, err
 	}
-	reader := &Reader{text: &lastByteReader{Reader: text}, header: found, cells: make([]string, len(columns))}
+	rows := transform.NewReader(text, &lineEndingNormalizer{requiresClosingQuote: true})
+	reader := &Reader{text: &lastByteReader{Reader: rows}, header: found, cells: make([]string, len(columns))}
 	reader.records = newRecordReader(reader.text, found.delimiter)
 	return reader, nil
 }
