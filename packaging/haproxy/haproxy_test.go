@@ -15,7 +15,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -34,9 +33,9 @@ const testTimeout = 20 * time.Second
 type mockNode struct {
 	*httptest.Server
 	// finality ends the wait of a request to /v1/waiting.
-	finality                       chan struct{}
-	isReady, isLagging, isCurrent  atomic.Bool
-	requestCount, streamWriteCount atomic.Int64
+	finality                                   chan struct{}
+	isReady, isLagging, isCurrent              atomic.Bool
+	requestCount, streamWriteCount, checkCount atomic.Int64
 }
 
 func newMockNode(t *testing.T, name string) *mockNode {
@@ -46,6 +45,7 @@ func newMockNode(t *testing.T, name string) *mockNode {
 		switch request.URL.Path {
 		case "/healthz":
 		case "/readyz":
+			node.checkCount.Add(1)
 			if node.isReady.Load() || node.isLagging.Load() {
 				writer.Header().Set(client.CheckpointSlotHeader, "1")
 			}
@@ -207,23 +207,11 @@ func TestCurrentNodeThatCannotPayPrecedesOneThatOnlyRuns(t *testing.T) {
 	require.Never(t, func() bool { return fetchText(http.MethodGet, url+"/v1/status") == "primary" }, time.Second, 50*time.Millisecond)
 }
 
-// writeConfigWithLongCheckTimeouts returns the path of a copy of haproxy.cfg whose health checks outlast a TLS handshake on a
-// loaded machine. HAProxy limits that handshake to the check's interval, and takes a slower node for down until `rise` checks in a row pass.
-func writeConfigWithLongCheckTimeouts(t *testing.T) string {
-	text, err := os.ReadFile("haproxy.cfg")
-	require.NoError(t, err)
-	text = regexp.MustCompile(`(timeout connect|timeout check|check inter) \w+`).ReplaceAll(text, []byte("$1 3s"))
-	text = regexp.MustCompile(`rise \d+`).ReplaceAll(text, []byte("rise 1"))
-	path := filepath.Join(t.TempDir(), "haproxy.cfg")
-	require.NoError(t, os.WriteFile(path, text, 0o600))
-	return path
-}
-
-func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
+// startTLSNodes starts a primary and a secondary with certificates for the two hosts, and returns the variable that names their issuers.
+func startTLSNodes(t *testing.T, primaryHost, secondaryHost string, primaryHandshakeDelay time.Duration) (primary, secondary *mockNode, issuerVariable string) {
 	requireHAProxy(t)
-	configPath := writeConfigWithLongCheckTimeouts(t)
 	var issuers []byte
-	startNode := func(name, host string) *mockNode {
+	startNode := func(name, host string, handshakeDelay time.Duration) *mockNode {
 		publicKey, privateKey, err := ed25519.GenerateKey(nil)
 		require.NoError(t, err)
 		template := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{host}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour)}
@@ -233,22 +221,42 @@ func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
 		issuers = append(issuers, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded})...)
 		node := newMockNode(t, name)
 		node.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{encoded}, PrivateKey: privateKey}}, NextProtos: []string{"h2", "http/1.1"}}
+		node.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			time.Sleep(handshakeDelay)
+			return nil, nil
+		}
 		node.StartTLS()
 		return node
 	}
-	primary, secondary := startNode("primary", "printer.example"), startNode("secondary", "127.0.0.1")
+	primary, secondary = startNode("primary", primaryHost, primaryHandshakeDelay), startNode("secondary", secondaryHost, 0)
 	issuerPath := filepath.Join(t.TempDir(), "issuers.pem")
 	require.NoError(t, os.WriteFile(issuerPath, issuers, 0o600))
-	url := startProxy(t, configPath, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath)
+	return primary, secondary, "LINDQVIST_CA_FILE=" + issuerPath
+}
+
+func TestNodeWithASlowHandshakeStaysUp(t *testing.T) {
+	primary, secondary, issuerVariable := startTLSNodes(t, "127.0.0.1", "127.0.0.1", 500*time.Millisecond)
+	url := startProxy(t, "haproxy.cfg", primary, secondary, issuerVariable)
+	require.Eventually(t, func() bool { return primary.checkCount.Load() >= 40 }, 3*testTimeout, 20*time.Millisecond, "the health checks end before the handshake")
+	waitForNode(t, url, "primary")
+	for range 5 {
+		require.Equal(t, "primary", fetchText(http.MethodPost, url+"/v1/transfers"))
+	}
+}
+
+func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
+	const configPath = "haproxy.cfg"
+	primary, secondary, issuerVariable := startTLSNodes(t, "printer.example", "127.0.0.1", 0)
+	url := startProxy(t, configPath, primary, secondary, issuerVariable)
 	waitForNode(t, url, "503 Service Unavailable")
 	primary.isReady.Store(false)
 	waitForNode(t, url, "secondary")
 	primary.isReady.Store(true)
-	url = startProxy(t, configPath, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=primary.example")
+	url = startProxy(t, configPath, primary, secondary, issuerVariable, "LINDQVIST_PRIMARY_NAME=primary.example")
 	waitForNode(t, url, "secondary") // The health checks fail at a certificate without the configured name.
 	require.Zero(t, primary.requestCount.Load())
-	url = startProxy(t, configPath, primary, secondary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=printer.example")
+	url = startProxy(t, configPath, primary, secondary, issuerVariable, "LINDQVIST_PRIMARY_NAME=printer.example")
 	waitForNode(t, url, "primary")
-	url = startProxy(t, configPath, secondary, primary, "LINDQVIST_CA_FILE="+issuerPath, "LINDQVIST_PRIMARY_NAME=primary.example", "LINDQVIST_SECONDARY_NAME=printer.example")
+	url = startProxy(t, configPath, secondary, primary, issuerVariable, "LINDQVIST_PRIMARY_NAME=primary.example", "LINDQVIST_SECONDARY_NAME=printer.example")
 	waitForNode(t, url, "primary")
 }
