@@ -6,11 +6,8 @@
 
 **Cause.** Execution keeps one evicted slot for [all members](../decisions/payments/fingerprints.md#the-ledgers-index).
 
-**Open.** Execution decides the outcome, and version 4 is released. No code was tried.
+**Fix, in version 5.** An eviction sets a slot for each member that loses a fingerprint by it, and an operation's `CheckedSlot` is compared with its own member's. The common slot keeps its last value of version 4, and still counts.
 
-## Rule for version 5
+**Limit.** A row is still rejected if a fingerprint of its own member, from after its check, was evicted, because execution then cannot know that the row is new. That needs 2 million rows between an own row and the delayed one.
 
-Keep the evicted slot per member. When a chain block's fingerprints are evicted, set that slot only for the members that had one in the block, and compare an operation's `CheckedSlot` with its own member's.
-At the activation, every member's slot is the common one. A row is then rejected only if a fingerprint of its own member, from after its check, was evicted. That still happens to a member with a large file in transit during another's flood.
-
-**Test.** `TestKnownIssuesOfTheAPIStillShow/fingerprint-eviction-rejects-rows` shows what is open.
+**Tests.** `TestEvictionOfOtherMembersFingerprintsRejectsNoRow`, `TestEvictionBeforeVersion5StillRejectsAnEqualRow`, `TestRowThatWasCheckedBeforeAnEvictedFingerprintIsRejected`.

@@ -6,8 +6,9 @@ Found by an independent tester (a model), testing a cooperative's life cycle.
 
 **Cause.** An issuer may redeem its own outstanding amount and the supply that no member has outstanding. A former issuer's amount stays outstanding.
 
-**Open.** That is execution, which is frozen in version 4. Appointing the former issuer again lets it redeem, unless it has been removed. `TestKnownIssuesOfTheAPIStillShow` shows it.
+**Fix, in version 5.** A redemption from the issuer's own account takes, in this order: its own outstanding amount, what remains of the opening balances, and the outstanding amounts of the currency's former issuers by ascending member index.
+A removed member counts as a former issuer even while the currency lists it. A current issuer's amount stays its own.
 
-## Rule for version 5
+**Rejected.** Taking the former issuers' amounts before the opening balances. A redemption that version 4 accepts would then change other amounts, depending on the side of the activation on which it executes.
 
-A redemption from the issuer's own account takes, in this order: its own outstanding amount, the outstanding amounts of the currency's former issuers by ascending member index, and what remains of the opening balances. It lowers each amount that it takes from, and is rejected if their sum does not cover it.
+**Test.** `TestIssuerRedeemsTheMoneyOfFormerIssuers`.

@@ -6,10 +6,9 @@ Found by an independent tester (a model), testing what a faulty member can send.
 
 **Cause.** `listOverdueKeys` fills `MaxTimeoutsPerBlock` from the table of `settle_by` first.
 
-**Open.** The choice of timeouts is execution, which is frozen in version 4. An honest node could limit its own member's transfers with `settle_by`, but that refuses valid payments, and does not bind a faulty node.
-`TestKnownIssuesOfTheAPIStillShow` shows the bug.
-
-## Rule for version 5
-
-Let S be the overdue keys of `tableSettleBySlots` and D those of `tableDeadlines`, each in today's order, and H half of `MaxTimeoutsPerBlock`. A chain block takes the first min(|S|, max(H, `MaxTimeoutsPerBlock` - |D|)) keys of S, and then keys of D up to `MaxTimeoutsPerBlock` in total.
+**Fix, in version 5.** Let S be the overdue keys of `tableSettleBySlots`, D those of `tableDeadlines`, and H half of `MaxTimeoutsPerBlock`. A chain block takes the first min(|S|, max(H, `MaxTimeoutsPerBlock` - |D|)) keys of S, and then keys of D up to `MaxTimeoutsPerBlock` in total.
 That equals version 4 unless both tables together exceed the limit and S has more than H. Each table is in the order of its deadlines, so the size of the reservation pool bounds every delay.
+
+**Rejected.** A limit in the node on its own member's transfers with `settle_by`. It refuses valid payments, and does not bind a faulty node.
+
+**Test.** `TestSettleByTimeoutsLeaveHalfOfABlockToPolicyTimeouts`. The reproducer passes on version 5.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -10,7 +11,8 @@ import (
 // later slots, for which the keyed state retains the recent fingerprints (journal/decisions/payments/fingerprints.md).
 
 // maxFingerprintCount bounds the retained fingerprints of all members. On overflow the oldest chain blocks lose theirs, and
-// an operation that was checked before those gets protocol.OutcomeOutdatedFingerprint. Only tests change it.
+// an operation that was checked before those (from protocol version 5 on, before those of its own member) gets
+// protocol.OutcomeOutdatedFingerprint. Only tests change it.
 var maxFingerprintCount uint64 = 2_000_000
 
 const (
@@ -23,8 +25,10 @@ const (
 // The keys of tableFingerprintTotals.
 const (
 	fingerprintCountKey = "c" // The number of keys that tableFingerprintSlots lists.
-	evictedSlotKey      = "e" // The last slot whose fingerprints were evicted.
+	evictedSlotKey      = "e" // The last slot whose fingerprints were evicted before protocol version 5.
 	activationSlotKey   = "a" // The last slot of protocol version 3.
+	// memberEvictedSlotPrefix and a member index map to the last slot of that member's fingerprints that version 5 has evicted.
+	memberEvictedSlotPrefix = "m"
 )
 
 // fingerprintWrites summarizes the payments of one fingerprint. The zero value has none.
@@ -60,6 +64,15 @@ func (w fingerprintWrites) getLastSlotExcept(origin protocol.Origin) protocol.Sl
 // CountFingerprints returns the number of retained fingerprints.
 func (r *Records) CountFingerprints() uint64 {
 	return r.GetNumber(tableFingerprintTotals, fingerprintCountKey)
+}
+
+// getEvictedSlot returns the slot after which every fingerprint of member is retained.
+func (r *Records) getEvictedSlot(member protocol.MemberIndex) protocol.Slot {
+	return protocol.Slot(max(r.GetNumber(tableFingerprintTotals, evictedSlotKey), r.GetNumber(tableFingerprintTotals, encodeEvictedSlotKey(member))))
+}
+
+func encodeEvictedSlotKey(member protocol.MemberIndex) string {
+	return memberEvictedSlotPrefix + encodeMemberKey(member, nil)
 }
 
 // applyTransfer is applyPostings, after the checks of the transfer's fingerprint.
@@ -104,7 +117,7 @@ func (e *execution) followsOutdatedKeyPayment(member protocol.MemberIndex, finge
 // needsExactHistory, any such payment prevents it, even if fingerprint allows equal ones.
 func (e *execution) applyWithFingerprint(operation *protocol.Operation, fingerprint protocol.Fingerprint, needsExactHistory bool) protocol.Outcome {
 	key, records := encodeMemberKey(operation.Member, fingerprint.Digest[:]), e.layer.Records
-	writes, evictedSlot := records.getFingerprintWrites(key), protocol.Slot(records.GetNumber(tableFingerprintTotals, evictedSlotKey))
+	writes, evictedSlot := records.getFingerprintWrites(key), records.getEvictedSlot(operation.Member)
 	next := fingerprintWrites{e.layer.Checkpoint.Slot, fingerprint.Origin, writes.getLastSlotExcept(fingerprint.Origin)}
 	switch checkedSlot := fingerprint.CheckedSlot; {
 	case !fingerprint.AllowsEqual && next.otherOriginSlot > checkedSlot:
@@ -146,15 +159,29 @@ func (e *execution) storeFingerprints() {
 		if count <= maxFingerprintCount && oldestSlot+timing.CountSlots(timing.MaxLifetimeMs) >= slot {
 			break
 		}
+		var evictedMembers []protocol.MemberIndex
 		for ; keys != ""; keys, count = keys[fingerprintKeySizeBytes:], count-1 {
 			if key := keys[:fingerprintKeySizeBytes]; e.layer.Records.getFingerprintWrites(key).lastSlot == oldestSlot {
 				e.setValue(tableFingerprints, key, "")
+				evictedMembers = append(evictedMembers, decodeMemberKey(key))
 			}
 		}
 		e.setValue(tableFingerprintSlots, slotKey, "")
-		e.setNumber(tableFingerprintTotals, evictedSlotKey, uint64(oldestSlot))
+		e.recordEviction(oldestSlot, evictedMembers)
 	}
 	if count != previousCount {
 		e.setNumber(tableFingerprintTotals, fingerprintCountKey, count)
+	}
+}
+
+// recordEviction notes that members, which may repeat, have lost fingerprints of slot.
+func (e *execution) recordEviction(slot protocol.Slot, members []protocol.MemberIndex) {
+	if !e.layer.Configuration.IsVersion5() {
+		e.setNumber(tableFingerprintTotals, evictedSlotKey, uint64(slot))
+		return
+	}
+	slices.Sort(members)
+	for _, member := range slices.Compact(members) {
+		e.setNumber(tableFingerprintTotals, encodeEvictedSlotKey(member), uint64(slot))
 	}
 }

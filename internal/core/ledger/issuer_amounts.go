@@ -28,3 +28,23 @@ func (s *Summary) ListIssuerAmounts(currency *protocol.Currency) (amounts []Issu
 	}
 	return amounts
 }
+
+// splitAmongFormerIssuers takes amount from the outstanding amounts of the currency's former and removed issuers, by ascending
+// member index, and returns the part of each. Before protocol version 5, they cover no amount above 0.
+func (e *execution) splitAmongFormerIssuers(code protocol.CurrencyCode, amount uint64) (parts map[IssuerKey]uint64, isCovered bool) {
+	configuration := e.layer.Configuration
+	currency := configuration.FindCurrency(code)
+	if amount == 0 || currency == nil || !configuration.IsVersion5() {
+		return nil, amount == 0
+	}
+	parts = map[IssuerKey]uint64{}
+	for index, member := range configuration.Members {
+		key := IssuerKey{code, protocol.MemberIndex(index)}
+		part := min(amount, e.layer.Outstanding[key])
+		isMember := func(issuer protocol.Issuer) bool { return issuer.Member == member.Name }
+		if part > 0 && (member.State == protocol.MemberRemoved || !slices.ContainsFunc(currency.Issuers, isMember)) {
+			parts[key], amount = part, amount-part
+		}
+	}
+	return parts, amount == 0
+}

@@ -193,18 +193,26 @@ func (e *execution) applyRedemption(operation *protocol.Operation) protocol.Outc
 	key, amount := IssuerKey{operation.Currency, operation.Member}, operation.Amount
 	supply, outstanding := e.layer.Supply[key.Currency], e.layer.Outstanding[key]
 	members, isOwnAccount := e.layer.Configuration.Members, len(operation.DebitAccount) > 0
+	var formerAmount uint64 // The part that exceeds the issuer's outstanding amount and the founding amount.
+	if isOwnAccount && amount > outstanding {
+		formerAmount = amount - outstanding - min(amount-outstanding, e.getRedeemableFoundingAmount(key.Currency))
+	}
+	formerAmounts, isCovered := e.splitAmongFormerIssuers(key.Currency, formerAmount)
 	// A removed member cannot move its balance, which may stem from genesis or from another issuer.
 	// Its redemption is therefore not limited by this issuer's outstanding amount.
 	switch {
 	case issuer == nil:
 		return outcome
-	case isOwnAccount && amount > outstanding && amount-outstanding > e.getRedeemableFoundingAmount(key.Currency):
+	case !isCovered:
 		return protocol.OutcomeIssueLimitExceeded
 	case !isOwnAccount && (int(operation.Creditor) >= len(members) || members[operation.Creditor].State != protocol.MemberRemoved):
 		return protocol.OutcomeInvalidOperation
 	}
 	if outcome = e.applyPostings(operation); outcome == protocol.OutcomeApplied {
 		e.setAmounts(key, supply-amount, outstanding-min(amount, outstanding))
+		for formerKey, part := range formerAmounts {
+			e.layer.Outstanding[formerKey] -= part
+		}
 	}
 	return outcome
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/google/uuid"
 
@@ -76,26 +77,31 @@ func (e *execution) pauseReservationClock() {
 }
 
 // listOverdueKeys returns the transfers to time out: those past their settle_by, and then those past their policy's timeout. Each
-// group is in order of that time and of position. A transfer can be in both.
-func (e *execution) listOverdueKeys() (keys []protocol.OperationKey) {
+// group is in order of that time and of position. A transfer can be in both. From protocol version 5 on, the first group
+// leaves the second at least half of MaxTimeoutsPerBlock.
+func (e *execution) listOverdueKeys() []protocol.OperationKey {
 	records := e.layer.Records
-	appendKeys := func(table Table, clock uint64) {
+	listKeys := func(table Table, clock uint64) (keys []protocol.OperationKey) {
 		for deadlineKey, reservationKey := range records.IterateTable(table, "") {
 			if decodeNumberKey(deadlineKey) >= clock || len(keys) == MaxTimeoutsPerBlock {
 				break
 			}
 			keys = append(keys, decodeReservation(records.GetValue(tableReservations, reservationKey)).GetKey())
 		}
+		return keys
 	}
-	appendKeys(tableSettleBySlots, uint64(e.layer.Checkpoint.Slot))
 	clock := e.getReservationClock()
 	if e.layer.Configuration.IsVersion4() { // The anchor stops at the start of a stall, maxAnchorAgeMs before the clock is paused.
 		header := e.layer.Blocks[len(e.layer.Blocks)-1].Header
 		// The clock already omits the slots from the anchor to the end of the last pause.
 		clock -= min(clock, uint64(header.Slot)-max(uint64(header.Anchor.Slot), records.GetNumber(tableClock, lastPausedSlotKey)))
 	}
-	appendKeys(tableDeadlines, clock)
-	return keys
+	settleByKeys, policyKeys := listKeys(tableSettleBySlots, uint64(e.layer.Checkpoint.Slot)), listKeys(tableDeadlines, clock)
+	if e.layer.Configuration.IsVersion5() {
+		settleByKeys = settleByKeys[:min(len(settleByKeys), max(MaxTimeoutsPerBlock/2, MaxTimeoutsPerBlock-len(policyKeys)))]
+	}
+	keys := slices.Concat(settleByKeys, policyKeys)
+	return keys[:min(len(keys), MaxTimeoutsPerBlock)]
 }
 
 // releaseOverdue generates the first entries of the chain block.

@@ -40,7 +40,7 @@ func (e *execution) applyUncheckedTransfer(transfer *protocol.Operation) protoco
 	// Only the limit on the count can evict a fingerprint while such a transfer is unexpired.
 	records, rowKey := e.layer.Records, encodePublicFieldsKey(checkedRowPrefix, transfer)
 	if e.citesVersion3() &&
-		(records.getFingerprintWrites(rowKey).lastSlot > 0 || records.GetNumber(tableFingerprintTotals, evictedSlotKey) > 0) {
+		(records.getFingerprintWrites(rowKey).lastSlot > 0 || records.getEvictedSlot(transfer.Member) > 0) {
 		return protocol.OutcomeOutdatedFingerprint
 	}
 	outcome := e.applyPostings(transfer)
