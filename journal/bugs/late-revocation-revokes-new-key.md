@@ -8,9 +8,9 @@
 
 **Fix.** A restarted node withholds a stored revocation if both a cutoff of the member and the registration of its present key follow the cited block. The action expires. After a routine rotation alone it is still sent.
 
-**Open.** A node that was only cut off still resends it, and a faulty node can send it on purpose for `max_lifetime_ms`.
+**Version 5.** That left a node that was only cut off, and a faulty node that sends the action on purpose. Execution now rejects a revocation if both a cutoff and a change of the member's keys follow the cited block.
+A routine `update` alone must not count, or a thief with the administration key could void revocations. A suspension alone is a cutoff that replaces no key, hence the second condition. The state needed no new field.
 
-**Rule for version 5.** Execution rejects a `revoke_payment_key` whose batch cites a block before the member's last cutoff by a revocation or a voted replacement. That cutoff has already ended every key that its signer knew.
-A routine `update` must not count, or a thief with the administration key could void revocations.
+**Cost.** A revocation that was signed before a suspension and an update is rejected, and must be signed again.
 
-**Tests.** `TestKeyRevocationIsOutdatedOnlyIfItPrecedesTheKey`, `TestRestartedNodeSendsNoOutdatedBatch`.
+**Tests.** `TestKeyRevocationIsOutdatedOnlyIfItPrecedesTheKey`, `TestRestartedNodeSendsNoOutdatedBatch`, `TestLateRevocationSparesAKeyThatFollowsACutoff`.

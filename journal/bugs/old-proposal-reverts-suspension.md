@@ -13,14 +13,10 @@ The guard alone would have blocked a new `--suspend` for 14 days, because an equ
 
 **Cost.** A proposal that is opened in the chain block that changes its value is outdated at once.
 
-**Left.** A vote through a node of release 0.4.0, or a modified one, still counts. Honest members cast the earlier votes, so one faulty member can cast the last.
-The proposer can withdraw the proposal, which `governance list` marks.
+**Version 5.** With the guard alone, one faulty member could cast the last vote. The ledger now records a voted revision of each state, pair of roles, currency and the parameters, and `CheckRevisions` applies them.
+The guard and the rule share the two functions that list the written and the overwritten values. The guard is skipped for a proposal that version 5 opened, which ends its cost there.
 
-**Tests.** `TestProposalCannotRevertALaterVote`, `TestSuspensionDoesNotOutdateARemoval`.
+**Rejected.** Closing every open proposal at the activation, because version 4 recorded no such revisions. A vote that is pending then would get another outcome, and a suspension in progress would start again.
+A write from before the activation therefore stays the guard's, for the 14 days of a proposal. Execution cannot compute those revisions, since no epoch records its first position.
 
-## Rule for version 5
-
-1. `setConfiguration` also records a voted revision for each of these that it changes: a member's state, a member's pair of roles, a currency by its code, and the parameters. A suspension records the roles too.
-2. `CheckRevisions` refuses a change that would alter a value with a revision after the proposal's position, except the removal of a member that is suspended. A replacement of the administration key is no exception for these.
-3. As today, `propose` replaces an outdated proposal with the same hash.
-4. The activation closes every open proposal, since those have no such revisions. That also ends `key-replacement-reverts-voted-one`.
+**Tests.** `TestProposalCannotRevertALaterVote`, `TestSuspensionDoesNotOutdateARemoval`, `TestLedgerRefusesAProposalThatRevertsALaterVote` (eight reversions and four changes that revert nothing, on versions 4 and 5), `TestProposalStaysOpenAtTheActivationOfVersion5`.

@@ -6,12 +6,9 @@
 
 **Cause.** The rate limits belong to the member, and a voted replacement does not refill them.
 
-**Fix, in part.** The runbook omits the revocation after `--replace-keys`, which has already ended the pending payments. The node cannot refuse the revocation, which must always work, and version 4's limits are frozen.
+**Fix.** In version 5, a vote that changes a member's administration key fills all of that member's buckets. Two thirds of the members bound how often that happens. The bucket of payload bytes that all members share is stored
+under member 0, and is not refilled. An update without a vote refills nothing, or a member could start epochs without a limit.
 
-**Left.** The repair of the address and the registration of secondaries can still wait 6 hours each, as can a new payment key after a revocation. The tester's script revokes, so it still shows the bug.
+On version 4, whose limits are frozen, the runbook omits the revocation after `--replace-keys`, which has already ended the pending payments.
 
-## Rule for version 5
-
-When an enacted proposal changes a member's administration key, it deletes that member's entries in `updateUsage`, `validationUsage` and every `version3Usage`. A vote of two thirds bounds how often that happens.
-
-**Test.** `TestKnownIssuesOfRealProcessesStillShow/thief-uses-up-key-updates` shows what is open.
+**Test.** `TestVotedAdministrationKeyRefillsTheMembersUpdates`. The tester's script passes on version 5.

@@ -13,6 +13,9 @@ import (
 // ErrOutdatedUpdate rejects an update whose batch cites a block before MemberTimes.ChangedAtMs.
 var ErrOutdatedUpdate = errors.New("the member's nodes or keys have changed since the block that the update cites")
 
+// ErrOutdatedRevocation rejects, from protocol version 5 on, a revocation for which MemberTimes.OutdatesRevocation holds.
+var ErrOutdatedRevocation = errors.New("the payment key has been revoked or replaced since the block that the revocation cites; sign it again to revoke the present key")
+
 // MemberTimes holds the ledger times of the last changes of one member in protocol version 4. A field is 0 without such a
 // change. Execution compares each with the block that a batch cites. See journal/decisions/security/fences.md.
 type MemberTimes struct {
@@ -24,6 +27,12 @@ type MemberTimes struct {
 	CutoffAtMs int64
 	// SuspendedAtMs is the time of the last suspension or removal.
 	SuspendedAtMs int64
+}
+
+// OutdatesRevocation reports whether both a cutoff and a change of keys follow referenceTimeMs, the time of the block that a
+// revocation cites. A routine update alone does not count, or a thief of the administration key could void revocations.
+func (t MemberTimes) OutdatesRevocation(referenceTimeMs int64) bool {
+	return referenceTimeMs < min(t.CutoffAtMs, t.ChangedAtMs)
 }
 
 func (t MemberTimes) appendTo(buffer []byte) []byte {

@@ -62,3 +62,20 @@ func (l rateLimit) takeTokens(usages []rateUsage, member protocol.MemberIndex, t
 func findUsage(usages []rateUsage, member protocol.MemberIndex) int {
 	return slices.IndexFunc(usages, func(usage rateUsage) bool { return usage.member == member })
 }
+
+// refillRekeyedMembers fills the buckets of each member to which next gives another administration key, because a thief
+// of the old key may have emptied them.
+func (s *Session) refillRekeyedMembers(next *protocol.Configuration) {
+	refillBuckets := func(usages *[]rateUsage) {
+		*usages = slices.DeleteFunc(*usages, func(usage rateUsage) bool {
+			return next.Members[usage.member].Keys.Administration != s.current.Members[usage.member].Keys.Administration
+		})
+	}
+	refillBuckets(&s.state.updateUsage)
+	refillBuckets(&s.state.validationUsage)
+	for index := range limitCount {
+		if index != limitSharedPayloads {
+			refillBuckets(&s.state.version3Usage[index])
+		}
+	}
+}

@@ -9,65 +9,75 @@ import (
 
 // CheckReversions refuses change if it would overwrite a member's state or roles, a currency or the parameters, and a vote has
 // written that value since the proposal was opened. ReplacedHash omits the state, and misses a value that was written back.
-// epochs are the configurations from the proposal's opening to the current one. It is no rule of the ledger.
+// epochs are the configurations from the proposal's opening to the current one. It is no rule of the ledger, and stands in
+// for CheckRevisions if a protocol version before 5 opened the proposal.
 func CheckReversions(epochs []*protocol.Configuration, change *Change) error {
 	current := epochs[len(epochs)-1]
 	next, err := change.ApplyUnchecked(current)
 	if err != nil {
 		return err
 	}
+	overwrittenKeys := listOverwrittenVotedFields(change, current, next)
 	for index, before := range epochs[:len(epochs)-1] {
-		if value := findRevertedValue(before, epochs[index+1], current, next, change); value != "" {
-			return fmt.Errorf("the proposal is outdated: a vote has changed %s since it was opened, so propose the change again", value)
+		for _, key := range listWrittenVotedFields(before, epochs[index+1]) {
+			if slices.Contains(overwrittenKeys, key) {
+				return newReversionError(key, current)
+			}
 		}
 	}
 	return nil
 }
 
-// findRevertedValue describes a value that differs between before and after, and between current and next, the result of change.
-func findRevertedValue(before, after, current, next *protocol.Configuration, change *Change) string {
-	hasEqualRoles := func(left, right *protocol.Member) bool {
-		return left.IsProducer == right.IsProducer && left.IsSigner == right.IsSigner
-	}
-	for _, name := range slices.Concat(change.Reinstate, change.Suspend, change.Remove) {
-		index := findNode(before.Members, name)
-		if index < 0 || before.Members[index].State == after.Members[index].State {
+// listWrittenVotedFields returns the fields from fieldState on that differ between before and after. A suspension writes
+// the roles even of a member that has none.
+func listWrittenVotedFields(before, after *protocol.Configuration) (keys []fieldKey) {
+	for index, previous := range before.Members {
+		member := after.Members[index]
+		if member.IsSecondary() {
 			continue
 		}
-		currentState, nextState := current.Members[index].State, next.Members[index].State
-		followsSuspension := currentState == protocol.MemberSuspended && nextState == protocol.MemberRemoved
-		if currentState != nextState && !followsSuspension {
-			return fmt.Sprintf("the state of %q", name)
+		if previous.State != member.State {
+			keys = append(keys, fieldKey{protocol.MemberIndex(index), fieldState})
+		}
+		isSuspension := previous.State == protocol.MemberActive && member.State == protocol.MemberSuspended
+		if isSuspension || previous.IsProducer != member.IsProducer || previous.IsSigner != member.IsSigner {
+			keys = append(keys, fieldKey{protocol.MemberIndex(index), fieldRoles})
 		}
 	}
-	for _, roles := range change.Roles {
-		index := findNode(before.Members, roles.Member)
-		if index < 0 || hasEqualRoles(current.Members[index], next.Members[index]) {
-			continue
-		}
-		isSuspension := before.Members[index].State == protocol.MemberActive && after.Members[index].State == protocol.MemberSuspended
-		if isSuspension || !hasEqualRoles(before.Members[index], after.Members[index]) { // A suspension writes both roles.
-			return fmt.Sprintf("the roles of %q", roles.Member)
+	for index, currency := range after.Currencies {
+		if index >= len(before.Currencies) || !slices.Equal(before.Currencies[index].Issuers, currency.Issuers) {
+			keys = append(keys, fieldKey{protocol.MemberIndex(index), fieldIssuers})
 		}
 	}
-	for _, currency := range change.Currencies {
-		hasEqualCurrency := func(left, right *protocol.Configuration) bool {
-			return isEqualCurrency(left.FindCurrency(currency.Code), right.FindCurrency(currency.Code))
-		}
-		if !hasEqualCurrency(before, after) && !hasEqualCurrency(current, next) {
-			return fmt.Sprintf("the issuers of %s", currency.Code)
-		}
+	if before.Parameters != after.Parameters {
+		keys = append(keys, fieldKey{field: fieldParameters})
 	}
-	if before.Parameters != after.Parameters && current.Parameters != next.Parameters {
-		return "the parameters"
-	}
-	return ""
+	return keys
 }
 
-// isEqualCurrency takes nil for a currency that does not exist.
-func isEqualCurrency(left, right *protocol.Currency) bool {
-	if left == nil || right == nil {
-		return left == right
+// listOverwrittenVotedFields is listWrittenVotedFields for next, the result of change, without the writes that revert no vote:
+// the removal of a suspended member, and the loss of roles by a suspension or a removal.
+func listOverwrittenVotedFields(change *Change, current, next *protocol.Configuration) []fieldKey {
+	return slices.DeleteFunc(listWrittenVotedFields(current, next), func(key fieldKey) bool {
+		if key.field == fieldRoles {
+			return !slices.ContainsFunc(change.Roles, func(roles Roles) bool { return roles.Member == current.Members[key.node].Name })
+		}
+		return key.field == fieldState && current.Members[key.node].State == protocol.MemberSuspended && next.Members[key.node].State == protocol.MemberRemoved
+	})
+}
+
+// newReversionError describes key, a field from fieldState on.
+func newReversionError(key fieldKey, current *protocol.Configuration) error {
+	var value string
+	switch key.field {
+	case fieldState:
+		value = fmt.Sprintf("the state of %q", current.Members[key.node].Name)
+	case fieldRoles:
+		value = fmt.Sprintf("the roles of %q", current.Members[key.node].Name)
+	case fieldIssuers:
+		value = fmt.Sprintf("the issuers of %s", current.Currencies[key.node].Code)
+	default:
+		value = "the parameters"
 	}
-	return slices.Equal(left.Issuers, right.Issuers)
+	return fmt.Errorf("the proposal is outdated: a vote has changed %s since it was opened, so propose the change again", value)
 }

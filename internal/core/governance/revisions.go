@@ -24,6 +24,16 @@ const (
 	fieldCount
 )
 
+// Only a vote writes these fields, and only protocol version 5 records their revisions.
+const (
+	fieldState nodeField = fieldCount + iota
+	fieldRoles
+	fieldIssuers    // fieldKey.node is the index in Configuration.Currencies.
+	fieldParameters // fieldKey.node is 0.
+
+	version5FieldCount
+)
+
 var fieldNames = [fieldCount]string{"address", "identity_key", "consensus_key", "payment_key", "administration_key", "memo_key", "quota_weight"}
 
 // fieldKey identifies one field of one element of Configuration.Members.
@@ -65,6 +75,9 @@ func listChangedFields(current, next *protocol.Configuration) (keys []fieldKey) 
 // recordRevisions notes the fields that next changes.
 func (s *Session) recordRevisions(next *protocol.Configuration, isVoted bool) {
 	keys := listChangedFields(s.current, next)
+	if s.initial.IsVersion5() {
+		keys = append(keys, listWrittenVotedFields(s.current, next)...)
+	}
 	s.state.revisions = slices.DeleteFunc(s.state.revisions, func(earlier revision) bool {
 		return earlier.isVoted == isVoted && slices.Contains(keys, earlier.fieldKey)
 	})
@@ -80,25 +93,28 @@ func (s *Session) pruneRevisions() {
 	})
 }
 
-// CheckRevisions refuses the change of an open proposal if it would overwrite a key, address or quota weight that
-// protocol version 3 has written since the proposal was opened.
+// CheckRevisions refuses the change of an open proposal if it would overwrite a field with a revision after the proposal's
+// opening: a key, address or quota weight from protocol version 3 on, and every other value from version 5 on.
 func (s State) CheckRevisions(proposal *Proposal, change *Change, current *protocol.Configuration) error {
 	firstIndex := sort.Search(len(s.revisions), func(index int) bool { return s.revisions[index].position > proposal.Position })
 	return checkOverwrites(change, current, s.revisions[firstIndex:])
 }
 
 // CheckOverwrites is CheckRevisions for a proposal of a protocol version that records no revisions. It is no rule of the ledger.
-// epochs are the configurations from the proposal's opening to the current one. mayHaveUpdated is false if the named
-// member is known not to have ended the epoch with that number by an update or a revocation.
-func CheckOverwrites(epochs []*protocol.Configuration, change *Change, mayHaveUpdated func(epochNumber uint32, memberName string) bool) error {
+// epochs are the configurations from the proposal's opening to the current one. Once version 3 is active, each earlier write
+// counts as voted: a stolen key cannot outdate the proposal that then replaces this one.
+func CheckOverwrites(epochs []*protocol.Configuration, change *Change) error {
 	current := epochs[len(epochs)-1]
 	var revisions []revision
 	for _, key := range listOverwrittenFields(change, current) {
+		if key.field >= fieldCount { // CheckReversions covers it.
+			continue
+		}
 		ownerName := current.Members[key.node].GetOwnerName()
 		isProtected := key.field == fieldQuotaWeight || !change.replacesAdministrationKey(ownerName) || hasProposedAdministrationKey(epochs, change, ownerName)
 		for index, before := range epochs[:len(epochs)-1] {
 			isChanged := int(key.node) < len(before.Members) && compareFields(before.Members[key.node], epochs[index+1].Members[key.node])[key.field]
-			if isChanged && (isProtected || restoresKey(before.Members[key.node], change, key.field) || !mayHaveUpdated(before.Number, ownerName)) {
+			if isChanged && (isProtected || restoresKey(before.Members[key.node], change, key.field) || (current.IsVersion3() && !before.IsVersion3())) {
 				revisions = append(revisions, revision{fieldKey: key, isVoted: true})
 				break
 			}
@@ -130,7 +146,7 @@ func listOverwrittenFields(change *Change, current *protocol.Configuration) []fi
 	if err != nil {
 		return nil
 	}
-	return listChangedFields(current, next)
+	return append(listChangedFields(current, next), listOverwrittenVotedFields(change, current, next)...)
 }
 
 // checkOverwrites lets a change that replaces an administration key overwrite what that key, which may be stolen, has written.
@@ -140,8 +156,13 @@ func checkOverwrites(change *Change, current *protocol.Configuration, revisions 
 	}
 	overwrittenKeys := listOverwrittenFields(change, current)
 	for _, later := range revisions {
-		node := current.Members[later.node]
-		if slices.Contains(overwrittenKeys, later.fieldKey) && (later.isVoted || !change.replacesAdministrationKey(node.GetOwnerName())) {
+		if !slices.Contains(overwrittenKeys, later.fieldKey) {
+			continue
+		}
+		if later.field >= fieldCount {
+			return newReversionError(later.fieldKey, current)
+		}
+		if node := current.Members[later.node]; later.isVoted || !change.replacesAdministrationKey(node.GetOwnerName()) {
 			return fmt.Errorf("the proposal is outdated: the %s of %q has changed since it was opened, so propose the change again", fieldNames[later.field], node.Name)
 		}
 	}

@@ -115,6 +115,9 @@ func (s *Session) revokePaymentKey(member protocol.MemberIndex) error {
 	if s.current.Members[member].Keys.Payment == (protocol.PublicKey{}) {
 		return fmt.Errorf("the payment key of member %d is already revoked", member)
 	}
+	if s.initial.IsVersion5() && s.state.GetMemberTimes(member).OutdatesRevocation(s.referenceTimeMs) {
+		return ErrOutdatedRevocation
+	}
 	next := *s.current
 	next.Members = next.Members.Clone()
 	next.Members[member].Keys.Payment = protocol.PublicKey{}
@@ -223,6 +226,9 @@ func (s *Session) setConfiguration(next *protocol.Configuration, isVoted bool) {
 	}
 	if s.initial.IsVersion4() {
 		s.recordMemberTimes(next, isVoted)
+	}
+	if isVoted && s.initial.IsVersion5() {
+		s.refillRekeyedMembers(next)
 	}
 	var revokedMembers []protocol.MemberIndex
 	for index := range s.current.Members {

@@ -104,7 +104,7 @@ func ReadState(reader *codec.Reader) (s State) {
 		s.version3Usage[index] = codec.ReadList(reader, "usage count", protocol.MaxMemberCount, readRateUsage)
 	}
 	s.nodesChangedAtMs = int64(reader.ReadBounded("time of the last change of nodes", math.MaxInt64))
-	s.revisions = codec.ReadList(reader, "revision count", 2*int(fieldCount)*protocol.MaxMemberCount, readRevision)
+	s.revisions = codec.ReadList(reader, "revision count", 2*int(version5FieldCount)*protocol.MaxMemberCount, readRevision)
 	return s
 }
 
@@ -114,7 +114,7 @@ func appendRevision(value revision, buffer []byte) []byte {
 }
 
 func readRevision(reader *codec.Reader) revision {
-	key := fieldKey{protocol.ReadMemberIndex(reader), nodeField(reader.ReadBounded("field", uint64(fieldCount-1)))}
+	key := fieldKey{protocol.ReadMemberIndex(reader), nodeField(reader.ReadBounded("field", uint64(version5FieldCount-1)))}
 	return revision{key, reader.ReadBool("is voted"), reader.ReadUint("position")}
 }
 

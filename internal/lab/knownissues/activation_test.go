@@ -19,9 +19,7 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"version-3-payment-survives-fence": isVersion3PaymentPaidAfterFence,
 	"version-3-transfer-resembles-row": isVersion3TransferRejectedAfterRow,
 
-	"pending-without-payment-key":               isTransferPendingWithoutPaymentKey,
-	"settle-by-timeouts-starve-policy-timeouts": isPolicyTimeoutStarvedBySettleBy,
-	"former-issuer-money-is-unredeemable":       isFormerIssuerMoneyUnredeemable,
+	"pending-without-payment-key": isTransferPendingWithoutPaymentKey,
 
 	"faulty-node-pays-old-id-again":       isOldIDPaidAgainByProducer,
 	"reused-id-reports-last-use":          isPaidIDReportedAsRejected,
@@ -35,10 +33,6 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"format-1-memo-misses-returns":              isFormat1PaymentMissedByReturn,
 	"lost-memo-key-blocks-returns-by-reference": isReturnByReferenceRefusedAfterKeyLoss,
 	"reserved-message-looks-paid":               isReservedMessageEqualToPaidOne,
-
-	"old-proposal-reverts-suspension":   isSuspensionRevertedByOldProposal,
-	"late-revocation-revokes-new-key":   isNewKeyRevokedByLateRevocation,
-	"key-replacement-reverts-voted-one": isVotedKeyRevertedByOlderProposal,
 
 	"reserved-transfer-pays-after-revocation": isReservedTransferPaidAfterRevocation,
 	"version-3-revocation-ends-no-payment":    isSentTransferPaidAfterVersion3Revocation,
@@ -62,7 +56,6 @@ var apiReproducers = map[string]func(*testing.T) bool{
 
 	"outcome-unknown-forever":           isAcceptedTransferUnknownInGap,
 	"signed-offers-are-not-recoverable": isLostOfferPaidButUnlisted,
-	"fingerprint-eviction-rejects-rows": isRowRejectedAfterAnotherMembersRows,
 
 	"reindex-refuses-files": isRecentSearchRefusedDuringReindexing,
 

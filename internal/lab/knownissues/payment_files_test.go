@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -15,11 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
-	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -120,29 +115,4 @@ func isRetryRefusedAfterCancellations(t *testing.T) bool {
 	}
 	require.Contains(t, plan.Results[0].ReasonDetail, "a transaction has at most")
 	return true
-}
-
-func isRowRejectedAfterAnotherMembersRows(t *testing.T) bool {
-	testtier.RequireFull(t)
-	const maxFingerprintCount, blockRowCount = 2_000_000, 20_000
-	chain, rowCount := chaintest.NewChain(t, protocoltest.NewFixture(4, 4, 4)), uint64(0)
-	newRow := func(member protocol.MemberIndex) protocol.Operation {
-		rowCount++
-		row, fingerprint := protocoltest.NewTransfer(rowCount, member, 3, 1, 0), protocol.Fingerprint{CheckedSlot: chain.State.GetHead().Checkpoint.Slot}
-		copy(fingerprint.Digest[:], strconv.FormatUint(rowCount, 10))
-		row.SetFingerprint(fingerprint)
-		return row
-	}
-	delayed := chain.SignBatch(newRow(0))
-	for rowCount <= maxFingerprintCount+blockRowCount {
-		rows, batches := make([]protocol.Operation, blockRowCount), []*protocol.Batch(nil)
-		for index := range rows {
-			rows[index] = newRow(1)
-		}
-		for chunk := range slices.Chunk(rows, protocol.MaxBatchOperationCount) {
-			batches = append(batches, chain.SignBatch(chunk...))
-		}
-		require.Equal(t, protocol.OutcomeApplied, chain.CommitBlock(10, batches...).Outcomes[blockRowCount-1])
-	}
-	return chain.CommitBlock(1, delayed).Outcomes[0] == protocol.OutcomeOutdatedFingerprint
 }

@@ -84,7 +84,7 @@ func findProposal(proposals []governance.Proposal, change *governance.Change) *g
 	return nil
 }
 
-// guardOpenProposal refuses a change that would revert a later vote. It also stands in for the rules of protocol version 3 if an earlier version
+// guardOpenProposal stands in for the rules of protocol versions 3 and 5 against reverting a later change, if an earlier version
 // opened proposal. It compares the proposed keys only with those that were registered before that, so that a stolen key cannot invalidate its replacement.
 func (s *governanceService) guardOpenProposal(current *protocol.Configuration, proposal *governance.Proposal, change *governance.Change) error {
 	transitions := s.Store.GetTransitions()
@@ -92,7 +92,7 @@ func (s *governanceService) guardOpenProposal(current *protocol.Configuration, p
 		return transitions[number].Certificate.Checkpoint.LedgerSize > proposal.Position
 	})
 	opening, err := s.Network.GetEpoch(uint32(number))
-	if err != nil {
+	if err != nil || opening.IsVersion5() {
 		return err
 	}
 	var epochs []*protocol.Configuration
@@ -115,7 +115,7 @@ func (s *governanceService) guardOpenProposal(current *protocol.Configuration, p
 			return err
 		}
 	}
-	return errors.Join(governance.CheckOverwrites(epochs, change, s.mayHaveUpdated), governance.CheckNewKeys(s.Network, base, next))
+	return errors.Join(governance.CheckOverwrites(epochs, change), governance.CheckNewKeys(s.Network, base, next))
 }
 
 // guardInterference keeps member, whose key may be stolen, from voiding the others' votes for a proposal against it.

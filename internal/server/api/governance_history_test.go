@@ -140,3 +140,26 @@ func TestKeyReplacementOverridesTheOldKeyButNotALaterVote(t *testing.T) {
 	require.Contains(t, sender.fetchState().Proposals[0].Problem, "is outdated")
 	require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: older}), "is outdated")
 }
+
+// The member revokes its payment key in the chain block that enacts the newer proposal.
+func TestKeyReplacementOfVersion2DoesNotRevertAVotedOne(t *testing.T) {
+	t.Parallel()
+	sender, older, newer := newGovernanceSenderFrom(t, protocoltest.NewVersion2Fixture(4, 4, 4)), newKeyReplacement(7), newKeyReplacement(8)
+	sender.submitChange(governance.ActionPropose, older, 0, 1)
+	sender.submitChange(governance.ActionPropose, newer, 0, 1)
+	sender.ledger.CommitDelayedBatches([]*protocol.Batch{
+		sender.ledger.SignBatch(governance.Action{Type: governance.ActionRevokePaymentKey}.BuildOperation(3, protocol.OperationID{1}, 0)),
+		sender.ledger.SignBatch(governance.Action{Type: governance.ActionVote, Change: newer}.BuildOperation(2, protocol.OperationID{1}, 0)),
+	})
+	require.Equal(t, newer.Updates[0].PaymentKey, sender.fetchState().Current.Members[3].Keys.Payment)
+	activation := &governance.Change{ProtocolVersion: protocol.Version3}
+	sender.submitChange(governance.ActionPropose, activation, 0, 1, 2)
+	sender.submitChange(governance.ActionReady, activation, 0, 1, 2)
+	ready := governance.Action{Type: governance.ActionReady, Change: activation}
+	require.NoError(t, getError(administration.SubmitAction(t.Context(), sender.node.Client, must(sender.fetchState().SignAction(protocoltest.GetSigner(8, "administration"), ready)))))
+	require.True(t, sender.fetchState().Current.IsVersion3())
+
+	require.ErrorContains(t, sender.submitAction(2, governance.Action{Type: governance.ActionVote, Change: older}), "is outdated")
+	sender.submitChange(governance.ActionPropose, sender.fetchState().PrepareProposal(older), 0, 1, 2)
+	require.Equal(t, older.Updates[0].PaymentKey, sender.fetchState().Current.Members[3].Keys.Payment)
+}

@@ -26,7 +26,6 @@ type queryService struct {
 // governanceService describes proposals, and refuses unsafe actions.
 type governanceService struct {
 	queryService
-	updatersByEpoch sync.Map // From an epoch's number to the result of readUpdaters.
 }
 
 // revocationService publishes the revocations of tokens on the ledger.
