@@ -6,10 +6,15 @@ Found by an independent tester (a model), testing storage and the archive. The r
 
 **Cause.** No blocks led to the newest backup, and its snapshot had one attestation.
 
-**Fix.** The status names the snapshot and its attesters. The members can agree to accept it with `history.accepted_snapshot`, which the runbook describes.
+**Fix.** A signer already stored the others' signed offers, so its backup has the attestations from before the loss. A node that is stuck below a pruned peer now fetches those, and installs the snapshot if more than a third of the signers are among them.
+Every node that prunes stores them, and a stuck node also probes two nodes without a role, so the newest backup may be a subscriber's. The offer of a restored signer does not replace its stored one.
 
-**Rejected.** Accepting the snapshot without that step, for example at every overridden signer. A checkpoint certifies only the balances that were written, and the backups omit the archive, so nothing verifies the others. One member could then set every balance after a disaster.
+A relayed offer proves no snapshot that ends an epoch. The signers also attest the snapshot of a removal, which has no IDs, and a removed member could pass those offers on.
 
-**Cost.** An operator's step. The reproducer has none, so it still shows the stall; its adapted copy takes the step.
+**First attempt.** The status named the snapshot, and the members could accept it with `history.accepted_snapshot`. That needed an operator, and rested on one member's word. It remains for a backup without the offers.
 
-**Tests.** `TestSnapshotOfOneSignerIsInstalledOnlyIfTheOperatorAcceptsIt`.
+**Rejected.** Accepting the snapshot at every overridden signer. A checkpoint certifies only the balances that were written, so one member could set every balance after a disaster.
+
+**Cost.** A subscriber with a retention period asks the signers for their offers after each snapshot. A stalled node sends two more probes per second. No message or format changed.
+
+**Tests.** `TestStoredOffersProveTheSnapshotOfTheNewestBackup`, `TestStoredOffersProveNoOtherSnapshot`, `TestSnapshotOfOneSignerIsInstalledOnlyIfTheOperatorAcceptsIt`.

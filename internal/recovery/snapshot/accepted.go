@@ -6,7 +6,7 @@ import (
 )
 
 // After a loss of every disk, one signer's backup can be so much newer than the others that no blocks lead to it, and too few signers
-// attest its snapshot. Nothing proves the balances in that snapshot, so only the operator can accept it.
+// attest its snapshot. If it also lacks their stored offers, nothing proves the balances in that snapshot, so only the operator can accept it.
 
 // selectAcceptedSnapshot returns offered with the snapshot of Settings.AcceptedManifest, if a signer offers that above the head.
 func (s *Service) selectAcceptedSnapshot(offered tally) (_ tally, isFound bool) {

@@ -13,8 +13,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
-// A signer keeps the other signers' offers. In a stall they show a returning signer that a quorum has attested a
-// snapshot, although one of that quorum is down.
+// A signer, and any node that prunes, keeps the signers' offers. In a stall they show a returning signer that a quorum has attested a
+// snapshot, although one of that quorum is down. They also prove the snapshot of a backup.
 const (
 	attestationsFileName = "attestations"
 	// The interval between collections for one snapshot doubles up to maxAttestationInterval.
@@ -67,7 +67,7 @@ func (d Directory) readAttestations() []byte {
 // collectAttestationsIfDue stores the offers of the live signers, until a quorum attests the latest snapshot.
 func (s *Service) collectAttestationsIfDue(ctx context.Context) error {
 	snapshots, epoch, state := s.GetSnapshots(), s.Network.GetCurrentEpoch(), &s.attestations
-	if len(snapshots) == 0 || !epoch.IsSigner(s.Self) || s.isHeadOld() {
+	if len(snapshots) == 0 || (!epoch.IsSigner(s.Self) && s.Retention == 0) || s.isHeadOld() {
 		return nil
 	}
 	if latest := snapshots[len(snapshots)-1]; state.snapshot != latest || state.epochNumber != epoch.Number {
@@ -83,15 +83,19 @@ func (s *Service) collectAttestationsIfDue(ctx context.Context) error {
 func (s *Service) collectAttestations(ctx context.Context) error {
 	epoch, offers := s.Network.GetCurrentEpoch(), decodeSignerOffers(s.Directory.readAttestations())
 	maps.DeleteFunc(offers, func(signer protocol.MemberIndex, _ *Offer) bool { return !epoch.IsSigner(signer) })
-	maps.Copy(offers, s.requestOffers(ctx, slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool {
+	s.mergeOffers(offers, s.requestOffers(ctx, slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool {
 		_, isLive := s.Peers.GetRoundTripTime(signer)
 		return signer == s.Self || !isLive
 	})))
 	s.epochs.addStoredTransitions(s.State, s.Network)
 	attesters := s.epochs.countOffers(offers, math.MaxUint64).attestations
-	s.attestations.isComplete = len(attesters[s.attestations.snapshot]) >= epoch.Quorum-1
+	requiredCount := epoch.Quorum
+	if epoch.IsSigner(s.Self) {
+		requiredCount--
+	}
+	s.attestations.isComplete = len(attesters[s.attestations.snapshot]) >= requiredCount
 	for _, snapshot := range s.GetSnapshots() {
-		if len(attesters[snapshot]) >= epoch.Quorum-1 {
+		if len(attesters[snapshot]) >= requiredCount {
 			s.attestedHeight = max(s.attestedHeight, snapshot.Height)
 		}
 	}
@@ -109,11 +113,7 @@ func (s *Service) selectQuorumSnapshot(ctx context.Context, attested tally, minH
 	}
 	selected, quorum := attested, s.epochs.network.GetCurrentEpoch().Quorum
 	for _, source := range attested.attesters {
-		response, _ := s.fetchResponse(ctx, responseKey{source, attestationsHash}, &ChunkRequest{Hash: attestationsHash}, offerTimeout).(*ChunkResponse)
-		if response == nil {
-			continue
-		}
-		stored := s.epochs.countOffers(decodeSignerOffers(response.Data), math.MaxUint64).attestations
+		stored := s.fetchStoredAttestations(ctx, source)
 		for descriptor, signers := range attesters {
 			signers = append(signers, stored[descriptor]...)
 			slices.Sort(signers)

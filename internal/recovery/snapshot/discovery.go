@@ -44,7 +44,7 @@ func (s *Service) requestOffers(ctx context.Context, members []protocol.MemberIn
 	}
 	s.mutex.Unlock()
 	s.Send(protocol.Envelope{Recipients: members, Message: &OfferRequest{IsAfterRemoval: s.isMemberRemovedIn(s.Network.GetPeerEpoch())}})
-	var offers map[protocol.MemberIndex]*Offer
+	offers := offersBySigner{}
 	for deadline := time.Now().Add(offerTimeout); len(offers) < len(members) && time.Now().Before(deadline) && ctx.Err() == nil; {
 		sleepFor(ctx, offerPollInterval)
 		s.mutex.Lock()

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -93,13 +94,19 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	if !join.isJoining && time.Since(join.advancedAt) < prunedTimeout {
 		return nil
 	}
+	otherOffers := offersBySigner{}
 	if !s.isUndecided.Load() {
-		if offers := s.collectOffers(ctx, probeCount); len(offers) == 0 {
-			// The signers may have been replaced and stopped, and their successors cannot serve the blocks of that time.
-			s.followEpochs(ctx, s.requestOffers(ctx, sampleMembers(s.listLiveNonSigners(s.Network.GetPeerEpoch()), probeCount)))
-			return s.conflicts.err
-		} else if !s.hasUsefulOffer(offers) {
-			return nil
+		if offers := s.collectOffers(ctx, probeCount); !s.hasUsefulOffer(offers) {
+			otherOffers = s.requestOffers(ctx, sampleMembers(s.listLiveNonSigners(s.Network.GetPeerEpoch()), probeCount))
+			if len(offers) == 0 { // The signers may have been replaced and stopped, and their successors cannot serve the blocks of that time.
+				s.followEpochs(ctx, otherOffers)
+				return s.conflicts.err
+			}
+			maps.DeleteFunc(otherOffers, func(_ protocol.MemberIndex, offer *Offer) bool { return !offer.isAheadOf(join.headHeight) })
+			if len(otherOffers) == 0 {
+				return nil
+			}
+			s.followEpochs(ctx, otherOffers)
 		}
 	}
 	offers := s.collectLatestOffers(ctx)
@@ -114,13 +121,18 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	if accepted, isAccepted := s.selectAcceptedSnapshot(attested); isAccepted {
 		return s.joinFrom(ctx, accepted)
 	}
+	isStored := false
+	if len(attested.attesters) == 0 && !isRemoved {
+		maps.Copy(otherOffers, offers)
+		attested, isStored = s.selectStoredSnapshot(ctx, attested, otherOffers)
+	}
 	s.updateUnattestedWarning(attested)
 	if len(attested.attesters) == 0 {
 		join.outrunAt = time.Time{}
 	} else if join.outrunAt.IsZero() {
 		join.outrunAt = time.Now()
 	}
-	if len(attested.attesters) > 0 && (s.isReplayLong(attested.snapshot) || s.isHistoryUnavailable(attested)) {
+	if len(attested.attesters) > 0 && (isStored || s.isReplayLong(attested.snapshot) || s.isHistoryUnavailable(attested)) {
 		if isRemoved && attested.snapshot.Checkpoint == removal { // No later epoch concerns this node.
 			return s.joinUnlessReplayable(ctx, attested)
 		}
