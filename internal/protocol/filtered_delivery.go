@@ -30,12 +30,18 @@ func (f *FilteredBlock) AppendTo(buffer []byte) []byte {
 // DecodeFor returns the block, or nil unless the body matches the verified header and has every envelope of member.
 // Nil is the fault of the sender, and does not show that the block is invalid.
 func (f *FilteredBlock) DecodeFor(member MemberIndex) *Block {
+	block := f.DecodeBody()
+	if block == nil || !block.HasEnvelopesOf(member) {
+		return nil
+	}
+	return block
+}
+
+// DecodeBody is DecodeFor without the check of the envelopes.
+func (f *FilteredBlock) DecodeBody() *Block {
 	block := f.Decoded
 	if block == nil {
 		block, _ = DecodeFilteredBody(f.Header, f.Body)
-	}
-	if block == nil || !block.HasEnvelopesOf(member) {
-		return nil
 	}
 	return block
 }

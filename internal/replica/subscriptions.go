@@ -62,8 +62,11 @@ func (h *peerHandler) handleFilteredResponse(from protocol.MemberIndex, response
 	if !response.IsCertifiedAncestor && !h.admitResponseSize(from, response.Header) {
 		return nil
 	}
-	switch block := response.DecodeFor(h.getMember()); {
-	case block == nil:
+	block := response.DecodeBody()
+	switch isPartial := block != nil && !block.HasEnvelopesOf(h.getMember()); {
+	case isPartial && response.IsCertifiedAncestor:
+		h.deliverMessage(from, &catchup.PartialBlockResponse{CertifiedBlockResponse: catchup.CertifiedBlockResponse{Block: block}})
+	case isPartial || block == nil:
 		h.driver.CountDrop(subscription.DropInvalidBody)
 		h.deliverMessage(from, &catchup.Unavailable{Hashes: []protocol.Hash{response.Hash}})
 	case response.IsCertifiedAncestor:

@@ -6,12 +6,24 @@ Found by an independent tester (a model), testing storage and the archive. The r
 
 **Cause.** A signer took only whole blocks. Its restart query went only to signers, and a finalization from history reached its voting only with the blocks.
 
-**Fix.** An overridden signer queries every node, waits up to 3 s more for those that are no signers, and stays overridden until it has executed the highest finalization. It therefore never votes below one, also across restarts. It reaches that finalization [from filtered blocks](replaced-primaries-strand-returning-signer.md), so only other members' memos are lost.
+**Fix of the fork.** An overridden signer queries every node, waits up to 3 s more for those that are no signers, and stays overridden until it has executed the highest finalization. It therefore never votes below one, also across restarts. It reaches that finalization [from filtered blocks](replaced-primaries-strand-returning-signer.md).
 
-**Rejected.** Giving the certificate to the voting machine and resuming would be undone by a restart of all signers, which forget it.
+That alone left the reproducer's ledger stalled, because no node passed an entry of its own member without the memo. With 400 members, every signer has such an entry.
 
-**Cost.** An override resumes up to 3 s later if a subscriber is down.
+**Fix of the stall.** A server sends an old finalized block even if it lacks the requester's envelopes. The requester takes it only after it has polled every connected peer, and a quorum of the block's signers, itself included, lacks them.
+That quorum includes an honest signer that once had the block whole, so it shows a loss of disks. A signer counts if it sends the block without them. `Unavailable` counts only at an overridden signer, because it also means pruning or an overload;
+without that exception nobody could go first when every signer is a party. One result holds for a minute of ledger time.
 
-**Left.** A node cannot pass an entry of its own member whose memo no node has: no history takes such an entry. If that holds back more than a third of the signers, as in the reproducer, the ledger stays stalled until the members give that backup up. Their status and the runbook say so. Continuing needs a representation of a lost memo in every response.
+The entry is then stored with its memo's descriptor. Responses set `is_memo_unreadable`, as for a memo that cannot be decrypted, and its receipt discloses no memo. If the node's archive later gets the envelope from the other party, responses have the memo again.
 
-**Tests.** `TestLedgerContinuesFromTheNewestBackupOfASubscriber`, `TestOverriddenSignersFinalizeNothingBelowASubscribersBackup`.
+**Rejected.**
+
+- Giving the certificate to the voting machine and resuming would be undone by a restart of all signers, which forget it.
+- A timeout alone: a faulty peer could then strip the memos of a node that is behind pruned or overloaded signers.
+- A new request flag: release 0.4.0 refuses it, whereas it already takes a block without its envelopes as unavailable.
+
+**Cost.** An override resumes up to 3 s later if a subscriber is down. Lost memos cost 10 s per minute of such history. The state store no longer refuses a commit that lacks an own envelope, so the replica's check is the only one.
+
+**Left.** The backfill and the check of an unauthenticated backup still require every own memo. A node that skips a lost memo with a snapshot therefore keeps a gap. The content check of payment files cannot see a lost memo; the ledger's fingerprints still do.
+
+**Tests.** `TestLedgerContinuesFromTheNewestBackupOfASubscriber`, `TestLedgerContinuesFromASubscribersBackupWithoutTheLostMemos`, `TestBlockIsTakenWithoutOwnEnvelopesOnlyIfAQuorumLacksThem`.

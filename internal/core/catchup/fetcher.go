@@ -160,27 +160,27 @@ func (f *Fetcher) HandleMessage(now time.Time, from protocol.MemberIndex, messag
 		}
 		f.handleBlock(now, from, message.Block)
 	case *CertifiedBlockResponse:
-		if entry := f.pending[message.Block.Hash]; entry != nil && entry.isCertifiedAncestor {
-			if !entry.hasBody && !entry.requestedAt.IsZero() {
-				f.link.recordDelay(now, now.Sub(entry.requestedAt))
-			}
-			f.setHeader(now, entry, message.Block.Header)
-			f.addBody(now, from, entry, message.Block)
-		}
+		f.handleCertifiedBlock(now, from, message.Block)
+	case *PartialBlockResponse:
+		f.handlePartialBlock(now, from, message.Block)
 	case *HeaderResponse:
 		f.handleHeaders(now, from, message.Headers)
 	case *Unavailable:
 		for _, hash := range message.Hashes {
-			entry := f.pending[hash]
-			if entry == nil {
-				continue
-			}
-			if entry.poll.handleUnavailable(now, from); entry.request.isInFlight && entry.request.peer == from {
-				f.failRequest(now, &entry.request, minPeerBackoff)
-			}
+			f.handleUnavailable(now, from, hash)
 		}
 	case *HistoryResponse:
 		f.handleHistory(now, from, message.Segments)
+	}
+}
+
+func (f *Fetcher) handleCertifiedBlock(now time.Time, from protocol.MemberIndex, block *protocol.Block) {
+	if entry := f.pending[block.Hash]; entry != nil && entry.isCertifiedAncestor {
+		if !entry.hasBody && !entry.requestedAt.IsZero() {
+			f.link.recordDelay(now, now.Sub(entry.requestedAt))
+		}
+		f.setHeader(now, entry, block.Header)
+		f.addBody(now, from, entry, block)
 	}
 }
 

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ func (m *BlockRequest) getCostBytes(header *protocol.Header) int {
 }
 
 // FilteredBlockResponse responds to a BlockRequest with IsFiltered. The requester checks it, and passes it
-// to its Fetcher as a BlockResponse or a CertifiedBlockResponse.
+// to its Fetcher as a BlockResponse, a CertifiedBlockResponse or a PartialBlockResponse.
 type FilteredBlockResponse struct {
 	protocol.FilteredBlock
 	IsCertifiedAncestor bool
@@ -76,7 +77,8 @@ type OperationFinder interface {
 	FindOperation(key protocol.OperationKey) *protocol.Operation
 }
 
-// buildBlockResponse returns nil unless the source has every envelope that request asks for.
+// buildBlockResponse returns nil unless the source has every envelope that request asks for, or request is for old finalized blocks,
+// whose envelopes may be lost. Release 0.4.0 takes a block without them as Unavailable.
 func (s *Server) buildBlockResponse(request *BlockRequest, hash protocol.Hash) (protocol.Message, error) {
 	if !request.IsFiltered {
 		encoded, err := s.source.ReadEncodedBlock(hash)
@@ -87,9 +89,9 @@ func (s *Server) buildBlockResponse(request *BlockRequest, hash protocol.Hash) (
 	}
 	block, err := s.source.ReadStoredBlock(hash)
 	if finder, canFind := s.source.(OperationFinder); canFind && block != nil && request.IsBulk && !block.HasEnvelopesOf(request.Member) {
-		block = block.CopyWithEnvelopesOf(request.Member, finder.FindOperation)
+		block = cmp.Or(block.CopyWithEnvelopesOf(request.Member, finder.FindOperation), block)
 	}
-	if block == nil || !block.HasEnvelopesOf(request.Member) {
+	if block == nil || (!block.HasEnvelopesOf(request.Member) && (!request.IsBulk || !request.IsCertifiedAncestor)) {
 		return nil, err
 	}
 	filtered := protocol.FilteredBlock{Header: block.Header, Body: protocol.NewBlockFilter(block).AppendBody(nil, request.Member)}

@@ -67,10 +67,12 @@ func (f *Fetcher) requestFilteredHistory(now time.Time) time.Time {
 	}
 	f.startRequest(now, &state.request, peer, sizeBytes)
 	state.requested = missing
-	f.outgoing = append(f.outgoing, protocol.NewEnvelope(peer, &BlockRequest{
-		Hashes: missing, IsCertifiedAncestor: true, IsBulk: true, IsFiltered: true, Member: f.Network.GetPeerEpoch().GetOwner(f.Self),
-	}))
+	f.outgoing = append(f.outgoing, protocol.NewEnvelope(peer, f.newFilteredHistoryRequest(missing)))
 	return state.checkAt
+}
+
+func (f *Fetcher) newFilteredHistoryRequest(hashes []protocol.Hash) *BlockRequest {
+	return &BlockRequest{Hashes: hashes, IsCertifiedAncestor: true, IsBulk: true, IsFiltered: true, Member: f.Network.GetPeerEpoch().GetOwner(f.Self)}
 }
 
 // listMissingHistory returns the first admitted blocks without a body that fit one request, and the supplier of the first one's segment.

@@ -34,6 +34,7 @@ type history struct {
 	source    protocol.MemberIndex
 	hasSource bool
 	filtered  filteredHistory
+	lost      lostEnvelopes
 }
 
 func (h *history) getLastSlot() protocol.Slot {
@@ -54,7 +55,7 @@ func sumCostBytes(segments []queuedSegment) (costBytes int) {
 // it again. Few peers may hold an old range, so every second request goes to the one that last supplied some.
 // The others go to random peers, so a slow or Byzantine one cannot set the pace.
 func (f *Fetcher) PollHistory(now time.Time) time.Time {
-	return slices.MinFunc([]time.Time{f.requestSegments(now), f.requestFilteredHistory(now)}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{f.requestSegments(now), f.requestFilteredHistory(now), f.searchEnvelopes(now)}, time.Time.Compare)
 }
 
 func (f *Fetcher) requestSegments(now time.Time) time.Time {

@@ -241,6 +241,7 @@ func (c *Core) pollHistory(now time.Time) {
 		progress.nextPollAt = now
 	}
 	if last != nil || !progress.laggingSince.IsZero() || progress.committed.Checkpoint.Slot < progress.startSlot || !now.Before(progress.nextPollAt) {
+		c.fetcher.SetOverridden(c.voting.IsOverridden())
 		progress.nextPollAt = c.fetcher.PollHistory(now)
 	}
 }

@@ -93,6 +93,9 @@ func (m *Machine) listAwaitedOthers() []protocol.MemberIndex {
 	})
 }
 
+// IsOverridden reports whether the operator has overridden the recovery, and the signer has not resumed since.
+func (m *Machine) IsOverridden() bool { return m.log.trust == trustOverridden }
+
 // isOverriddenBelowFinal reports whether an overridden signer lacks the blocks of a finalization. It stays overridden until it has
 // them, because a restart would forget that certificate.
 func (m *Machine) isOverriddenBelowFinal() bool {

@@ -120,8 +120,7 @@ func (m *Machine) describeMode() (Mode, string) {
 	case m.log.trust == trustRecovering:
 		return ModeRecovering, "the vote log is missing, corrupt or outdated: recovery waits for missing certificates or the next epoch"
 	case m.isOverriddenBelowFinal():
-		return ModeQuerying, fmt.Sprintf("another node has finalized %d entries, and an overridden signer votes only once it has them: "+
-			"if it lacks its member's memos for them, see 'A lost disk' in the runbook", m.final.Checkpoint.LedgerSize)
+		return ModeQuerying, fmt.Sprintf("another node has finalized %d entries, and an overridden signer votes only once it has them", m.final.Checkpoint.LedgerSize)
 	case !m.isResumed && len(counted) >= requiredCount && m.countMissingWitnesses() > 0:
 		return ModeQuerying, fmt.Sprintf("the vote log is a copy, has lost its watermark or was created after the ledger's start, so it may be outdated: the restart query needs replies from every signer, or from %d more "+
 			"whose log is neither lost nor a copy; if too few remain, only an operator override resumes voting", m.countMissingWitnesses())

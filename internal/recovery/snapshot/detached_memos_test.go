@@ -12,7 +12,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
@@ -79,20 +78,17 @@ func TestFilteredStoreKeepsItsEnvelopesAcrossRestartsAndPassesARestore(t *testin
 	blocks := ledgertest.FilteredBlocks{ReadWholeBlock: cluster.startSigners(0)[0].Blocks.ReadBlock, Member: testJoiner}
 	config := cluster.newStateConfig(testJoiner, fs, nil)
 	config.Blocks, config.CapturesSnapshots = blocks, false
-	commitAfterRestart := func(whole *ledger.Diff, envelopeOwner protocol.MemberIndex) error {
+	commitAfterRestart := func(whole *ledger.Diff) error {
 		state, err := statestore.Open(config)
 		require.NoError(t, err)
 		defer state.Close()
 		diff, err := ledger.NewExecutor(config.Network, state, state.GetHead().Summary).
-			Execute(whole.Parent, []*protocol.Block{ledgertest.FilterBlock(whole.Blocks[0], envelopeOwner)})
+			Execute(whole.Parent, []*protocol.Block{ledgertest.FilterBlock(whole.Blocks[0], testJoiner)})
 		require.NoError(t, err)
 		return state.Commit([]*ledger.Diff{diff}, cluster.signCertificate(whole))
 	}
 	for _, diff := range cluster.diffs {
-		if diff.Height == 2 {
-			require.ErrorIs(t, commitAfterRestart(diff, 2), memo.ErrDetached)
-		}
-		require.NoError(t, commitAfterRestart(diff, testJoiner))
+		require.NoError(t, commitAfterRestart(diff))
 	}
 	require.NoError(t, Directory{fs, "/snapshots"}.VerifyRestoredState(t.Context(), config, func(state *statestore.Store) error {
 		requireOwnEnvelopes(t, state)

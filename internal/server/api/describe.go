@@ -61,6 +61,10 @@ func (s *queryService) openMemo(operation *protocol.Operation) (text string, isU
 	if len(operation.Memo) == 0 {
 		return "", false, nil
 	}
+	operation, isLost := s.restoreEnvelope(operation)
+	if isLost {
+		return "", true, nil
+	}
 	plaintext, err := s.Keyring.Open(operation)
 	if errors.Is(err, memo.ErrDetached) {
 		return "", false, fmt.Errorf("operation %s: %w", operation.ID, err)

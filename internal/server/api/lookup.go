@@ -198,8 +198,8 @@ func (s *queryService) getReceipt(writer http.ResponseWriter, request *http.Requ
 	for _, transition := range s.Store.GetTransitions() {
 		evidence.Transitions = append(evidence.Transitions, transition.Certificate)
 	}
-	if !options.omitMemos {
-		evidence.Keyring = s.Keyring
+	if operation, isLost := s.restoreEnvelope(evidence.Entry.Operation); !options.omitMemos && !isLost {
+		evidence.Entry.Operation, evidence.Keyring = operation, s.Keyring
 	}
 	document, err := receiptbuilder.Build(s.Network, evidence)
 	if err == nil {

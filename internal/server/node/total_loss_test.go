@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"io"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -76,23 +77,50 @@ func TestLedgerContinuesFromTheNewestBackupOfASubscriber(t *testing.T) {
 	c.requireMemo(c.nodes[2], paid, paid.Memo)
 }
 
-func TestOverriddenSignersFinalizeNothingBelowASubscribersBackup(t *testing.T) {
+func TestLedgerContinuesFromASubscribersBackupWithoutTheLostMemos(t *testing.T) {
 	testtier.RequireFull(t)
-	c := startCluster(t, nil)
-	backups := c.takeSignerBackups()
-	c.payWithMemo(0, 1) // Both parties lose this memo, so that no quorum can execute the block.
-	c.waitForLedgerSize(1)
-	backups = append(backups, c.takeBackup(testPlainMember))
-	restoredAt := time.Now()
-	c.restoreAll(backups)
-	subscriber := c.nodes[testPlainMember]
-	c.nodes = c.nodes[2:testSignerCount]
-	c.waitForLedgerSize(1)
-	for _, running := range append(c.nodes, subscriber) {
-		status, err := running.GetStatus(t.Context())
+	const otherSubscriber = testPlainMember + 1
+	c := startFixtureCluster(t, protocoltest.NewFixture(testSignerCount+2, testSignerCount, testSignerCount), nil)
+	backups, olderBackup := c.takeSignerBackups(), c.takeBackup(otherSubscriber)
+	// Both parties lose each of these memos, so that no quorum has all of its own.
+	betweenSigners, toSubscriber := c.payWithMemo(0, 1), c.payWithMemo(2, otherSubscriber)
+	surviving := c.payWithMemo(testPlainMember, 0)
+	c.waitForLedgerSize(3)
+	c.restoreAll(append(backups, c.takeBackup(testPlainMember), olderBackup))
+	require.Eventually(t, func() bool {
+		status, err := c.nodes[otherSubscriber].GetStatus(t.Context())
+		return err == nil && status.Checkpoint.LedgerSize == 3
+	}, 4*testTimeout, 100*time.Millisecond)
+	c.waitUntilReady()
+	later := c.payWithMemo(1, otherSubscriber)
+	require.EqualValues(t, 3, *later.Position)
+	c.requireMemo(c.nodes[otherSubscriber], later, later.Memo)
+	c.requireMemo(c.nodes[0], surviving, surviving.Memo)
+
+	c.nodes[0].stopNode()
+	c.nodes[0] = c.startNode(0, c.nodes[0].config)
+	c.waitUntilReady()
+	for party, paid := range map[int]*client.Operation{0: betweenSigners, 1: betweenSigners, otherSubscriber: toSubscriber} {
+		stored, err := c.nodes[party].GetTransfer(t.Context(), paid.Debtor, paid.ID, client.Options{})
 		require.NoError(t, err)
-		require.True(t, status.Checkpoint.Time.Before(restoredAt), "%s has a checkpoint of %s", running.config.Member, status.Checkpoint.Time)
+		require.Equal(t, []any{client.StatusFinal, paid.Position, true}, []any{stored.Status, stored.Position, stored.IsMemoUnreadable})
+		for _, path := range []string{"/v1/transfers", "/v1/ledger", "/v1/transfers/" + paid.Debtor + "/" + paid.ID + "/receipt"} {
+			require.Contains(t, c.nodes[party].readResponse(t, path), paid.ID, path)
+		}
 	}
+}
+
+func (n *testNode) readResponse(t *testing.T, path string) string {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+n.config.APIListenAddress+path, nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+n.config.APIToken)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode, "%s: %s", path, body)
+	return string(body)
 }
 
 func TestReturningSignerCatchesUpFromSubscribers(t *testing.T) {

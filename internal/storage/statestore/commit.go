@@ -15,7 +15,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/recordlog"
-	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
 )
 
 // maxRetainedBufferBytes bounds the encoding buffer that is kept between commits.
@@ -89,9 +88,6 @@ func (s *committer) buildStateChange(diff *ledger.Diff, earlierChanges []stateCh
 	change.keys = make([]protocol.OperationKey, 0, len(diff.Outcomes))
 	selfPaidAccounts := map[string]bool{}
 	for entry := range diff.GetEntries() {
-		if err := memberhistory.CheckEnvelope(s.config.Self, entry); err != nil {
-			return change, err
-		}
 		operation := entry.Operation
 		change.keys = append(change.keys, operation.GetKey())
 		if operation.Member == s.config.Self && operation.Creditor == s.config.Self && entry.Outcome == protocol.OutcomeApplied &&

@@ -298,9 +298,6 @@ func (h *History) buildItems(entries iter.Seq[ledger.Entry], balances map[string
 	items = make([]item, 0, 2*len(balances)) // An estimate, since busy accounts have several entries.
 	for entry := range entries {
 		if IsParty(h.config.Member, entry.Operation) {
-			if err := CheckEnvelope(h.config.Member, entry); err != nil {
-				return nil, err
-			}
 			items = append(items, item{Entry: entry})
 		}
 	}
