@@ -64,7 +64,7 @@ func (o *Operation) SetVersion3Request(isPlainTransfer bool, credential []byte) 
 	}
 }
 
-// GetCredential returns the encoded Credential that o states, or nil.
+// GetCredential returns the encoded Credential or list of credentials that o states, or nil.
 func (o *Operation) GetCredential() []byte {
 	if encoded := o.Extensions.GetValue(ExtensionCredential); encoded != nil {
 		return encoded

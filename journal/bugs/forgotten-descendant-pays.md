@@ -11,8 +11,8 @@ A first version used only the store's start time, which a restore into the exist
 
 **Cost.** The same applies after a planned move of the tokens directory. The token itself is revoked and fenced at once.
 
-**Open.** A reserved transfer of the forgotten token can outlast that time.
+A reserved transfer of the forgotten token could outlast that time, so the revocation [now names it too](returning-secondary-hides-forgotten-approval.md).
 
-**Rule for version 5.** A credential also states the name hashes of the token's ancestors, and a fence of any of them ends it.
+**Protocol version 5** needs none of this: an operation [states its token's ancestors](../decisions/security/fences.md#protocol-version-5-every-token-that-an-operation-depends-on) (`TestFenceEndsWhatALostTokensDirectoryRecorded`).
 
 **Test.** `TestRevocationFailsWhileAForgottenDescendantCanPay`. The older token of `TestRevocationAfterARestoredTokensDirectoryEndsTheForgottenToken` no longer has `operate`, since its revocation must succeed there.

@@ -11,6 +11,6 @@ The request also succeeds if the node knows all tokens of the member and nothing
 
 **Cost.** Up to 10 s per request. A member with no payment key at any node gets 503 for an hour for a token with `submit`, which is refused at once nevertheless. A node of 0.4.0 writes only the token's own fence, so repeat the request at that node.
 
-**Rule for version 5.** The identity key of any node of the member may sign a fence, as it signs a token revocation.
+**Not built.** Version 5 could have let an identity key sign a fence. That would only shorten the wait, since no revocation succeeds falsely without it.
 
 **Tests.** `TestNodeWithoutAPaymentKeyWaitsForTheFenceOfAnother`, `TestOnlyNodeWithoutAPaymentKeyRevokesOnceNothingCanPay`.

@@ -11,7 +11,7 @@ A member's only node responds with 404 as before, and names the remainder instea
 
 **Cost.** A mistyped name gets the same response, for `max_lifetime_ms` after the store began, or until another node sends its tokens. A node that has never stored a token counts from its last start.
 
-**Open.** A node that has heard one other node assumes that it has every token, although that node may have lost its directory too. The [rule for version 5](forgotten-descendant-pays.md) needs no such record.
+**Later.** A node that had heard one other node assumed that it had every token, although that node may have lost its directory too. Each node [now states when its store began](returning-secondary-hides-forgotten-approval.md), and [version 5](forgotten-descendant-pays.md) needs no such record.
 
 **Tests.** `TestRevocationOfAnUnknownNameFailsUntilANewStoreHasImportedTokens`, `TestRevocationOfAnUnknownNameReportsDescendantsAfterALostDirectory`.
 In `TestRootTokenRevokesANameThatOnlyAnotherNodeKnows`, the secondary now receives an earlier state of the primary, which lacks the name.

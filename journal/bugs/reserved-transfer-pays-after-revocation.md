@@ -6,11 +6,11 @@
 
 **Cause.** Execution checks the credential of the acceptance, and not that of the reserved transfer. Version 4 is frozen, and gives the debtor no way to release a reservation.
 
-**Fix.** The revocation gets 503 while a reserved transfer of the token or its descendants is open. It names each with its creditor and its deadline.
+**Fix.** In protocol version 5, a reservation stores [its transfer's credentials](../decisions/security/fences.md#protocol-version-5-every-token-that-an-operation-depends-on). An acceptance is rejected with `DS02` if a fence of the debtor ends one of them, or if the debtor's last cutoff follows the reservation.
+A refusal and the timeout still release it.
 
-**Open.** On version 4 the creditor can still accept it.
+A reservation of version 4 has no credential, and its creditor can still accept it. The revocation gets 503 while such a transfer of the token or its descendants is open, and names each with its creditor and its deadline.
 
-**Rule for version 5.** A reservation stores the name hash and ledger size of its transfer's credential. An acceptance is rejected, as for a suspended debtor, if a fence of the debtor ends that credential, or if the debtor's last cutoff follows the reservation.
-A refusal and the timeout still release it. A reservation from before the activation has no credential.
+**Cost.** A routine revocation of a token, or one of the payment key, also ends the member's genuine reserved transfers. Their amounts stay reserved until the refusal or the timeout. A list of credentials counts toward the debtor's share of the reservation pool.
 
-**Test.** `TestRevocationFailsWhileItsReservedTransferIsOpen`.
+**Tests.** `TestRevocationPreventsTheAcceptanceOfAReservation`, `TestRevocationEndsItsReservedTransferAndNamesOneOfVersion4`, `TestRevocationFailsWhileItsReservedTransferIsOpen`.

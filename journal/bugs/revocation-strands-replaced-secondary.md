@@ -11,3 +11,6 @@ The expected-failure test is `TestKnownIssuesStillShow/revocation-strands-replac
 
 **After a rotation without a revocation.** An independent tester (a model), testing the known issues, showed the same result, and suggested accepting a handoff under a key that was only rotated. It was not built. A handoff cites no block, and a thief could
 cite any old one, so the holder of a removed machine could again expire the member's future IDs with two retired keys. That breaks the invariant that a retired key has no power. The removed node lists these transfers as pending, so that an operator can repeat or cancel them.
+
+**Protocol version 5** has no rule for it. The thief of a removed machine can send exactly what its honest operator would, so any rule that ends these IDs without a current key also ends IDs of the thief's choice.
+The same conflict [ended an attempt](pending-without-payment-key.md) to let identity keys sign cancellations.

@@ -13,9 +13,9 @@ The revocation cancels the ID of a pending payment that the token approved. It g
 
 **Rejected.** Cancelling the IDs of unused approvals, which would end the member's genuine payments.
 
-**Open.** If a node accepts an approval and its payment, and fails before it sends either to the revoking node, that pending payment can pay when the node returns. A node of 0.4.0 honors the approval until it is upgraded.
+**Later.** On version 4, the revocation [also fails while another node is silent](returning-secondary-hides-forgotten-approval.md), since that node may have accepted an approval and its payment. A node of 0.4.0 honors the approval until it is upgraded.
 The root token's approvals outlast its replacement, but the runbook then revokes every requester.
 
-**Rule for version 5.** An operation or counter leg may state a second credential, that of its approver. Execution rejects it with `DS02` if a fence has ended either.
+**Protocol version 5.** An operation or counter leg [states its approver](../decisions/security/fences.md#protocol-version-5-every-token-that-an-operation-depends-on), whose fence ends it (`TestFenceEndsWhatALostTokensDirectoryRecorded`).
 
 **Tests.** `TestApprovalOfARevokedTokenWaitsAgain`, `TestApprovalEndsAtANodeThatLearnsOfTheRevocationFromTheLedger`, `TestRevocationOfAnApproverCancelsThePendingPayment`, `TestRevocationOfAnApproverNamesTheSignedCounterLeg`, `TestApprovalOfRelease4EndsWithItsApprover`.

@@ -21,7 +21,7 @@ func HasLateAuthority(configuration *protocol.Configuration, member protocol.Mem
 
 // isRegisteredKey requires the administration key for governance, and the payment key otherwise. From protocol version 2 on,
 // the identity key of each of the member's nodes also suffices for a kind that IsSignableByNode, subject to HasProvenID.
-// Version 4 has no expiry markers.
+// Version 4 has no expiry markers. From version 5 on, the administration key signs cancellations while the payment key is revoked.
 func isRegisteredKey(configuration *protocol.Configuration, member protocol.MemberIndex, key protocol.PublicKey, kind protocol.OperationKind) bool {
 	if int(member) >= len(configuration.Members) {
 		return false
@@ -32,6 +32,8 @@ func isRegisteredKey(configuration *protocol.Configuration, member protocol.Memb
 	case kind == protocol.KindExpiryMarker && configuration.IsVersion4():
 		return false
 	case kind == protocol.KindGovernance:
+		return key == listed.Keys.Administration
+	case kind == protocol.KindCancellation && configuration.IsVersion5() && listed.Keys.Payment == protocol.PublicKey{}:
 		return key == listed.Keys.Administration
 	case key == listed.Keys.Payment: // A revoked payment key is the zero key, which has small order: anyone can sign for it.
 		return key != protocol.PublicKey{}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -77,11 +79,32 @@ func (e *execution) checkCredential(member protocol.MemberIndex, encoded []byte)
 	if encoded == nil {
 		return protocol.OutcomeApplied
 	}
-	switch credential, err := protocol.DecodeCredential(encoded); {
-	case err != nil || credential.LedgerSize > e.getNextPosition(): // No fence could end such a credential.
+	var buffer [protocol.MaxCredentialCount]protocol.Credential
+	isBeyondFences := func(credential protocol.Credential) bool { return credential.LedgerSize > e.getNextPosition() }
+	switch credentials, err := protocol.DecodeCredentials(buffer[:0], encoded); {
+	case err != nil, protocol.IsCredentialList(encoded) && !e.layer.Configuration.IsVersion5(), slices.ContainsFunc(credentials, isBeyondFences):
 		return protocol.OutcomeInvalidOperation
-	case e.layer.Records.IsFenced(member, credential):
+	case e.layer.Records.isAnyFenced(member, credentials):
 		return protocol.OutcomeFenced
+	}
+	return protocol.OutcomeApplied
+}
+
+func (r *Records) isAnyFenced(member protocol.MemberIndex, credentials []protocol.Credential) bool {
+	return slices.ContainsFunc(credentials, func(credential protocol.Credential) bool { return r.IsFenced(member, credential) })
+}
+
+// CheckReservationRevocations returns protocol.OutcomeApplied unless a cutoff or a fence of its debtor prevents every acceptance
+// of reservation, which needs protocol version 5.
+func (s *Summary) CheckReservationRevocations(network *protocol.Network, reservation Reservation) protocol.Outcome {
+	switch {
+	case !s.Configuration.IsVersion5():
+	case network.GetSlotTimeMs(reservation.slot) <= s.Governance.GetMemberTimes(reservation.Debtor).CutoffAtMs:
+		return protocol.OutcomeCutOff
+	case reservation.credential != "": // Execution has decoded it before.
+		if s.Records.isAnyFenced(reservation.Debtor, requireDecoded(protocol.DecodeCredentials(nil, []byte(reservation.credential)))) {
+			return protocol.OutcomeFenced
+		}
 	}
 	return protocol.OutcomeApplied
 }

@@ -20,14 +20,24 @@ type Reservation struct {
 	slot     protocol.Slot // Of the transfer's entry.
 	// settleBySlot is the last slot in which the transfer can settle, or 0 if it has no protocol.ExtensionSettleBy.
 	settleBySlot protocol.Slot
+	// credential is the result of Operation.GetCredential for the transfer. It is empty if that executed before protocol version 5.
+	credential string
+}
+
+// GetSlot returns the slot of the transfer's entry.
+func (r Reservation) GetSlot() protocol.Slot { return r.slot }
+
+// getSizeBytes returns what r takes from reservationPool. reservationSizeBytes covers a single credential.
+func (r Reservation) getSizeBytes() int {
+	return reservationSizeBytes + max(0, len(r.credential)-protocol.MaxCredentialBytes)
 }
 
 func (r Reservation) encodeValue() string {
 	value := codec.AppendUint(codec.AppendUint(r.AppendTo(nil), r.deadline), r.slot)
-	if r.settleBySlot != 0 {
+	if r.settleBySlot != 0 || r.credential != "" {
 		value = codec.AppendUint(value, r.settleBySlot)
 	}
-	return string(value)
+	return string(value) + r.credential
 }
 
 // isPastSettleBy reports whether slot is too late for the settlement of r.
@@ -40,6 +50,7 @@ func decodeReservation(value string) Reservation {
 		reservation := Reservation{Original: protocol.ReadOriginal(reader), deadline: reader.ReadUint("deadline"), slot: protocol.ReadSlot(reader)}
 		if reader.HasMore() {
 			reservation.settleBySlot = protocol.Slot(reader.ReadUint("settle_by slot"))
+			reservation.credential = string(reader.ReadRemainder())
 		}
 		return reservation
 	}))
@@ -133,7 +144,7 @@ func (e *execution) checkSettleBy(operation *protocol.Operation) protocol.Outcom
 	return protocol.OutcomeApplied
 }
 
-// checkSettlement returns protocol.OutcomeApplied unless protocol version 4 rejects every acceptance of reservation.
+// checkSettlement returns protocol.OutcomeApplied unless protocol version 4 or later rejects every acceptance of reservation.
 func (e *execution) checkSettlement(reservation Reservation) protocol.Outcome {
 	suspendedAtMs := e.layer.Governance.GetMemberTimes(reservation.Debtor).SuspendedAtMs
 	switch {
@@ -143,7 +154,7 @@ func (e *execution) checkSettlement(reservation Reservation) protocol.Outcome {
 	case !e.layer.Configuration.IsActive(reservation.Debtor) || e.network.GetSlotTimeMs(reservation.slot) <= suspendedAtMs:
 		return protocol.OutcomeInactiveDebtor
 	}
-	return protocol.OutcomeApplied
+	return e.layer.CheckReservationRevocations(e.network, reservation)
 }
 
 // reserveTransfer stores debited, which is the debit account after transfer, and opens the reservation.
@@ -151,7 +162,11 @@ func (e *execution) reserveTransfer(transfer *protocol.Operation, debited *loade
 	if e.layer.Records.CountFreePairReservations(transfer.Member, transfer.Creditor) <= 0 {
 		return protocol.OutcomeReservationLimitExceeded
 	}
-	isCharged := e.chargeMemory(reservationPool, transfer.Member, reservationSizeBytes)
+	reservation := Reservation{Original: protocol.NewOriginal(transfer, e.getNextPosition()), slot: e.layer.Checkpoint.Slot}
+	if e.layer.Configuration.IsVersion5() {
+		reservation.credential = string(transfer.GetCredential())
+	}
+	isCharged := e.chargeMemory(reservationPool, transfer.Member, reservation.getSizeBytes())
 	if !isCharged {
 		return protocol.OutcomeMemoryQuotaExceeded
 	}
@@ -159,8 +174,7 @@ func (e *execution) reserveTransfer(transfer *protocol.Operation, debited *loade
 	if !e.layer.Records.HasEverReserved() {
 		e.setNumber(tableClock, startedKey, 1)
 	}
-	deadline := e.getReservationClock() + uint64(e.network.Timing.CountSlots(1000*policy.TimeoutSeconds))
-	reservation := Reservation{Original: protocol.NewOriginal(transfer, e.getNextPosition()), deadline: deadline, slot: e.layer.Checkpoint.Slot}
+	reservation.deadline = e.getReservationClock() + uint64(e.network.Timing.CountSlots(1000*policy.TimeoutSeconds))
 	if settleByMs, isPresent := transfer.GetSettleByMs(); isPresent {
 		reservation.settleBySlot = reservation.slot + protocol.Slot((settleByMs-e.timeMs)/e.network.Timing.SlotMs)
 	}
@@ -189,6 +203,6 @@ func (e *execution) applyDecision(decision *protocol.Operation) protocol.Outcome
 // closeReservation always applies: accounts are never deleted, and the supply includes the reserved amount.
 func (e *execution) closeReservation(reservation Reservation, decision *protocol.Operation) protocol.Outcome {
 	e.writeReservation(reservation, false)
-	e.chargeMemory(reservationPool, reservation.Debtor, -reservationSizeBytes)
+	e.chargeMemory(reservationPool, reservation.Debtor, -reservation.getSizeBytes())
 	return e.applyPostings(decision)
 }

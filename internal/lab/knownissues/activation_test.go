@@ -34,11 +34,10 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"lost-memo-key-blocks-returns-by-reference": isReturnByReferenceRefusedAfterKeyLoss,
 	"reserved-message-looks-paid":               isReservedMessageEqualToPaidOne,
 
-	"reserved-transfer-pays-after-revocation": isReservedTransferPaidAfterRevocation,
-	"version-3-revocation-ends-no-payment":    isSentTransferPaidAfterVersion3Revocation,
-	"version-3-exchange-gets-ds02":            isUnrelatedExchangeRejectedAfterRevocation,
-	"unknown-token-cannot-be-revoked":         isNewTokenUnauthenticatedAtOtherNode,
-	"decline-cannot-be-confirmed":             isDeclineUnconfirmedAfterRestore,
+	"version-3-revocation-ends-no-payment": isSentTransferPaidAfterVersion3Revocation,
+	"version-3-exchange-gets-ds02":         isUnrelatedExchangeRejectedAfterRevocation,
+	"unknown-token-cannot-be-revoked":      isNewTokenUnauthenticatedAtOtherNode,
+	"decline-cannot-be-confirmed":          isDeclineUnconfirmedAfterRestore,
 
 	"refused-row-may-still-pay":           isRefusedRowPaid,
 	"lagging-rerun-reports-new-payment":   isPaidRowReportedAsNew,

@@ -51,22 +51,6 @@ func newOffer(testLedger *apitest.Ledger) client.ExchangeOffer {
 	return offer
 }
 
-func isReservedTransferPaidAfterRevocation(t *testing.T) bool {
-	testLedger, transfer := apitest.NewLedger(t, 2), newTransfer()
-	debtor, creditor := testLedger.Nodes[0], testLedger.Nodes[1]
-	testLedger.CommitOperations(newAcceptancePolicy(1))
-	requireValue(connectWithSecret(debtor, createClerk(t, debtor)).SubmitTransfer(t.Context(), transfer, client.Options{}))
-	testLedger.CommitDelayedBatches(testLedger.DelayBatches(1))
-	revocationErr := revokeClerk(t, testLedger, debtor)
-	acceptance := client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: debtor.Member, OriginalID: transfer.ID}
-	err := finalizeDuring(testLedger, func() error { return getError(creditor.Client.AcceptTransfer(t.Context(), acceptance, untilTerminal)) })
-	if err != nil || requireValue(debtor.Client.GetTransfer(t.Context(), debtor.Member, transfer.ID, client.Options{})).Status != client.StatusFinal {
-		return false
-	}
-	require.ErrorContains(t, revocationErr, transfer.ID)
-	return true
-}
-
 func isSentTransferPaidAfterVersion3Revocation(t *testing.T) bool {
 	testLedger, transfer := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion3Fixture(4, 4, 4)), newTransfer()
 	node := testLedger.Nodes[0]

@@ -52,7 +52,7 @@ var mutations = []mutation{
 	{"no barrier", ruleManifests, "paymentfile/barrier.go", "«!slices.ContainsFunc(p.Results, isUnconfirmed)»", true},
 	{"reservation without settle_by", ruleDeadlines, "core/ledger/reservations.go", "transfer.GetSettleByMs(); «isPresent»", false},
 	{"policy timeout in a stall", ruleDeadlines, "core/ledger/timeouts.go", "«e.layer.Configuration.IsVersion4()»", false},
-	{"no fences", ruleFences, "core/ledger/fences.go", "«e.layer.Records.IsFenced(member, credential)»", false},
+	{"no fences", ruleFences, "core/ledger/fences.go", "«e.layer.Records.isAnyFenced(member, credentials)»", false},
 	{"no cutoff in execution", ruleFences, "core/ledger/fences.go", "«e.layer.IsCutOff(operation, e.referenceTimeMs)»", false},
 	{"no cutoff of counter legs", ruleFences, "core/ledger/fences.go", "«suspendedAtMs > 0»", false},
 	{"no cutoff in the outbox", ruleFences, "replica/outbox/cutoff.go", "«m.final.IsCutOff(pending.operation, knownTimeMs)»", false},

@@ -12,7 +12,8 @@ import (
 
 // From protocol version 2 on, a counter leg signs the envelope of the offer's memo. The seed of that envelope
 // follows the signature in the signature field, so a program that passes the field on needs no change. From version 4 on,
-// the credential of a named token comes last. It is shorter than a seed.
+// the credential of a named token comes last. It is shorter than a seed. A list of credentials is not, so it always follows a seed,
+// which is zero without a memo.
 
 // Offer is an exchange as its creditor signs it.
 type Offer struct {
@@ -46,7 +47,11 @@ func (o *Offer) BuildMessage(genesisHash protocol.Hash) []byte {
 
 // FormatSignature returns the signature field of the counter leg.
 func (o *Offer) FormatSignature(signature protocol.Signature) string {
-	return hex.EncodeToString(slices.Concat(signature[:], o.memoSeed, o.Exchange.Extensions.GetValue(protocol.ExtensionCounterCredential)))
+	seed, credential := o.memoSeed, o.Exchange.Extensions.GetValue(protocol.ExtensionCounterCredential)
+	if seed == nil && protocol.IsCredentialList(credential) {
+		seed = make([]byte, len(memo.Seed{}))
+	}
+	return hex.EncodeToString(slices.Concat(signature[:], seed, credential))
 }
 
 // BuildExchange is BuildOperation for an exchange with its signed counter leg. Unless isSealed, the memo is plaintext.
@@ -77,7 +82,10 @@ func splitSignatureField(field string) (signature string, seed, credential []byt
 	if credential = decoded[signatureSizeBytes:]; len(credential) >= seedSizeBytes {
 		seed, credential = credential[:seedSizeBytes], credential[seedSizeBytes:]
 	}
-	if _, err := protocol.DecodeCredential(credential); err != nil && len(credential) > 0 {
+	if protocol.IsCredentialList(credential) && memo.Seed(seed) == (memo.Seed{}) {
+		seed = nil
+	}
+	if _, err := protocol.DecodeCredentials(nil, credential); err != nil && len(credential) > 0 {
 		return field, nil, nil
 	}
 	return field[:hex.EncodedLen(signatureSizeBytes)], seed, credential

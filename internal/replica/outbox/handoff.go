@@ -89,7 +89,7 @@ func (m *Machine) IsForwarded(batch *protocol.Batch) bool {
 
 // hasOwnPaymentKey reports whether batch has and needs the registered payment key of the node's member, which may be suspended.
 func (v *ledgerView) hasOwnPaymentKey(batch *protocol.Batch, head *ledger.Summary) bool {
-	return batch.Member == v.config.Self && ledger.HasAuthority(head.Configuration, batch.Member, batch.Key, protocol.KindCancellation) &&
+	return batch.Member == v.config.Self && ledger.HasAuthority(head.Configuration, batch.Member, batch.Key, protocol.KindFence) &&
 		batch.IsValidIn(head.Configuration) &&
 		!slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.Kind == protocol.KindGovernance })
 }

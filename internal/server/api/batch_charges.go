@@ -34,8 +34,8 @@ func (c *chargeCounter) findCharge(payment *protocol.Operation, slot protocol.Sl
 
 // beginBatchSubmission is beginSignedSubmission for a client-signed batch.
 func (s *submissionService) beginBatchSubmission(request *http.Request, batch *protocol.Batch, options responseOptions, refusal error) outbox.SubmitOptions {
-	credential := s.encodeCredential(getToken(request))
-	submitOptions := s.beginSignedSubmission(request, batch.Operations, options, refusal)
+	credential := protocol.GetRequesterCredential(s.encodeCredential(getToken(request)))
+	submitOptions := s.beginSignedSubmission(request, batch.Operations, options, refusal, false)
 	authorize := submitOptions.Authorize
 	if authorize == nil || credential == nil || !getToken(request).HasDailyLimit() {
 		return submitOptions

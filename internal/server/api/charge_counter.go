@@ -162,12 +162,13 @@ func (c *chargeCounter) listPendingCharges() (map[protocol.OperationKey]tokensto
 // describeCharge returns what payment takes from the member, with the credential of the token that requested it, if any.
 func (c *chargeCounter) describeCharge(payment *protocol.Operation) tokenstore.Charge {
 	if isOwnPayment(c.Self, payment) {
-		return tokenstore.Charge{Credential: payment.GetCredential(), Amount: payment.Amount, Currency: payment.Currency}
+		return tokenstore.Charge{Credential: protocol.GetRequesterCredential(payment.GetCredential()), Amount: payment.Amount, Currency: payment.Currency}
 	}
 	if payment.Kind == protocol.KindExchange && payment.Creditor == c.Self {
 		leg, _ := protocol.DecodeCounterLeg(payment.Payload) // This node has signed the leg, or the ledger has applied it.
 		return tokenstore.Charge{
-			Credential: payment.Extensions.GetValue(protocol.ExtensionCounterCredential), Amount: leg.Amount, Currency: leg.Currency, Offer: tokenstore.NewOffer(payment),
+			Credential: protocol.GetRequesterCredential(payment.Extensions.GetValue(protocol.ExtensionCounterCredential)),
+			Amount:     leg.Amount, Currency: leg.Currency, Offer: tokenstore.NewOffer(payment),
 		}
 	}
 	return tokenstore.Charge{}

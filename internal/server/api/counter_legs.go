@@ -30,7 +30,7 @@ func (s *submissionService) signCounterLeg(writer http.ResponseWriter, request *
 		return err
 	}
 	terms.SetCredential(s.encodeCounterCredential(getToken(request)))
-	leg, err := s.signLimitedCounterLeg(request, terms.Exchange, terms.Leg)
+	leg, err := s.signLimitedCounterLeg(request, &terms.Exchange, terms.Leg)
 	if err != nil {
 		return readiness.replaceStaleError(err)
 	}

@@ -24,8 +24,20 @@ var rootCredential = protocol.RootCredential.AppendTo(nil)
 func (s *revocationService) encodeCredential(token *tokenstore.Token) []byte {
 	if token.IsRoot() || !s.Store.GetHead().Configuration.IsVersion4() {
 		return nil
+	} else if s.Store.GetHead().Configuration.IsVersion5() {
+		return s.Tokens.EncodeCredentials(token, nil)
 	}
 	return s.Tokens.EncodeCredential(token)
+}
+
+// attributeApproval adds the approver of payment, if it has a named one, to the extension with tag of its operation.
+func (s *revocationService) attributeApproval(token *tokenstore.Token, payment *tokenstore.Payment, tag protocol.ExtensionTag) {
+	if payment.Operation == nil || !s.Store.GetHead().Configuration.IsVersion5() {
+		return
+	}
+	if approver := s.Tokens.SelectApprover(token, payment); approver != nil {
+		payment.Operation.Extensions = payment.Operation.Extensions.ReplaceValue(tag, s.Tokens.EncodeCredentials(token, approver))
+	}
 }
 
 // mayAdmitVersion3Expiry reports whether a new operation can have an expiry that protocol version 3 has admitted too.

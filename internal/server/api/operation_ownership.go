@@ -86,7 +86,7 @@ func (s *submissionService) checkRequester(token *tokenstore.Token, key protocol
 	if err != nil {
 		return err
 	}
-	encoded := state.Operation.GetCredential()
+	encoded := protocol.GetRequesterCredential(state.Operation.GetCredential())
 	if encoded == nil { // The outbox has the credential of a client-signed payment.
 		charge, err := s.charges.findCharge(state.Operation, max(state.Slot, s.Store.GetHead().Checkpoint.Slot))
 		if err != nil {

@@ -164,7 +164,7 @@ func TestRevocationOfAnApproverCancelsThePendingPayment(t *testing.T) {
 
 func TestRevocationOfAnApproverNamesTheSignedCounterLeg(t *testing.T) {
 	t.Parallel()
-	ledger, ctx, offer := apitest.NewLedger(t, 1), t.Context(), newOffer("")
+	ledger, ctx, offer := newVersion4Ledger(t, 1), t.Context(), newOffer("")
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
 	payer := connectWithToken(t, node, payerRequest).Client
@@ -178,7 +178,10 @@ func TestRevocationOfAnApproverNamesTheSignedCounterLeg(t *testing.T) {
 
 func TestRevocationFailsWhileItsReservedTransferIsOpen(t *testing.T) {
 	t.Parallel()
-	r, transfer := newRemittances(t), newRemittance()
+	ledger, transfer := newVersion4Ledger(t, 2), newRemittance()
+	r := remittances{Ledger: ledger, t: t, debtor: ledger.Nodes[0].Client, creditor: ledger.Nodes[1].Client}
+	r.StartFinalizing()
+	r.setPolicy(client.IncomingRequireAcceptance)
 	node, ctx := r.Nodes[0], t.Context()
 	r.reserveTransfer() // That of the root token does not count.
 	must(connectWithToken(t, node, clerkRequest).Client.SubmitTransfer(ctx, transfer, client.Options{Wait: true, SkipDecisions: true}))
@@ -240,7 +243,7 @@ func TestRootTokenRevokesANameThatOnlyAnotherNodeKnows(t *testing.T) {
 
 func TestRevocationOfAnUnknownNameFailsUntilANewStoreHasImportedTokens(t *testing.T) {
 	t.Parallel()
-	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
+	ledger, ctx := newVersion4LedgerWithSecondary(t), t.Context()
 	ledger.StartFinalizing()
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
 	creator := connectWithToken(t, primary, clerkRequest)
@@ -255,7 +258,7 @@ func TestRevocationOfAnUnknownNameFailsUntilANewStoreHasImportedTokens(t *testin
 
 func TestRevocationOfAnUnknownNameReportsDescendantsAfterALostDirectory(t *testing.T) {
 	t.Parallel()
-	ledger := apitest.NewLedger(t, 1)
+	ledger := newVersion4Ledger(t, 1)
 	node := ledger.AddRestartableNode()
 	ledger.StartFinalizing()
 	signOffer(t, connectWithToken(t, connectWithToken(t, node, clerkRequest), client.TokenRequest{Name: "child", Scopes: clerkRequest.Scopes}).Client)
@@ -267,7 +270,7 @@ func TestRevocationOfAnUnknownNameReportsDescendantsAfterALostDirectory(t *testi
 
 func TestRevocationFailsWhileAForgottenApprovalCanPay(t *testing.T) {
 	t.Parallel()
-	ledger, ctx, offer, copyDirectory := apitest.NewLedger(t, 1), t.Context(), newOffer(""), t.TempDir()
+	ledger, ctx, offer, copyDirectory := newVersion4Ledger(t, 1), t.Context(), newOffer(""), t.TempDir()
 	node := ledger.AddRestartableNode()
 	ledger.StartFinalizing()
 	payer, approver := connectWithToken(t, node, payerRequest).Client, connectWithToken(t, node, approverRequest).Client
@@ -305,7 +308,7 @@ func TestRevocationOfAnApproverNamesTheCounterLegOfAChangedApproval(t *testing.T
 	t.Parallel()
 	for _, change := range []string{"a late decline", "a restored tokens directory"} {
 		t.Run(change, func(t *testing.T) {
-			ledger, ctx, offer, copyDirectory := apitest.NewLedger(t, 1), t.Context(), newOffer(""), t.TempDir()
+			ledger, ctx, offer, copyDirectory := newVersion4Ledger(t, 1), t.Context(), newOffer(""), t.TempDir()
 			node := ledger.AddRestartableNode()
 			ledger.StartFinalizing()
 			payer := connectWithToken(t, node, payerRequest).Client
@@ -337,14 +340,17 @@ func TestRevocationOfAnApproverNamesTheCounterLegOfAChangedApproval(t *testing.T
 func TestRevocationOfAnApproverSucceedsAfterTheDeclineThatItAdvises(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	ledger, ctx, transfer := apitest.NewLedgerWithSecondary(t), t.Context(), newTransfer("2")
+	ledger, ctx, transfer := newVersion4LedgerWithSecondary(t), t.Context(), newTransfer("2")
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
+	ledger.Nodes[1].Tokens.ConfirmTime()
 	payer := connectWithToken(t, node, payerRequest).Client
 	id := approveWithToken(t, node, connectWithToken(t, node, approverRequest).Client, func() error { return getError(payer.SubmitTransfer(ctx, transfer, wait)) })
 	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "treasurer")), "unless you decline approval "+id)
 	must(node.Client.DecideApproval(ctx, id, client.ApprovalDeclined))
-	require.NoError(t, getError(node.Client.RevokeToken(ctx, "treasurer")))
+	revokeToken := func() error { return getError(node.Client.RevokeToken(ctx, "treasurer")) }
+	require.NotContains(t, revokeToken().Error(), id, "only the approvals of the silent node remain")
+	require.NoError(t, runInBackground(revokeToken, func() { ledger.SendTokens(ledger.Nodes[1], node) }))
 }
 
 func TestRevocationFailsWhileAForgottenDescendantCanPay(t *testing.T) {
@@ -365,7 +371,7 @@ func TestRevocationFailsWhileAForgottenDescendantCanPay(t *testing.T) {
 }
 
 func checkForgottenDescendant(t *testing.T, restoreDirectory func(source, target string)) {
-	ledger, ctx, copyDirectory := apitest.NewLedger(t, 1), t.Context(), t.TempDir()
+	ledger, ctx, copyDirectory := newVersion4Ledger(t, 1), t.Context(), t.TempDir()
 	node := ledger.AddRestartableNode()
 	node.Tokens.ConfirmTime()
 	creator := connectWithToken(t, node, clerkRequest)
@@ -393,7 +399,7 @@ func checkForgottenDescendant(t *testing.T, restoreDirectory func(source, target
 func TestRevocationOfAnApproverWaitsForTheApprovalsOfANodeThatIsBehind(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	ledger, ctx, transfer := apitest.NewLedgerWithSecondary(t), t.Context(), newTransfer("2")
+	ledger, ctx, transfer := newVersion4LedgerWithSecondary(t), t.Context(), newTransfer("2")
 	ledger.StartFinalizing()
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
 	payer := connectWithToken(t, primary, payerRequest).Client

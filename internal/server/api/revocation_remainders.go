@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -10,50 +12,82 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
 
-// A fence does not end a reserved transfer, or another token's payment that the revoked one has approved. A revocation
-// succeeds only once none of those can pay.
+// Before protocol version 5, a fence does not end a reserved transfer, a descendant's payment, or another token's payment that
+// the revoked one has approved. No version's fence ends a client-signed payment. A revocation succeeds only once none of those can pay.
 
 // maxListedRemainderCount bounds the remainders that one response names.
 const maxListedRemainderCount = 20
 
 // endRemainders cancels the pending payments that the tokens of a revocation of name have approved. It names what can still pay.
 func (s *submissionService) endRemainders(ctx context.Context, name string) error {
-	tokens := s.Tokens.ListAffectedTokens(name)
-	remainders, err := s.endApprovedPayments(ctx, tokens)
-	if err != nil {
-		return err
-	}
-	remainders = append(remainders, s.describeForgottenDescendants(name)...)
-	credentials := []protocol.Credential{protocol.NewCredential(name, protocol.MaxPosition)}
+	tokens, requestTime := s.Tokens.ListAffectedTokens(name), s.Tokens.GetTime()
+	credentials := []protocol.Credential{protocol.NewCredential(name, 0)}
 	for _, token := range tokens {
 		credentials = append(credentials, token.GetCredential())
 	}
-	reservations, err := s.describeOpenReservations(credentials)
-	if remainders = append(remainders, reservations...); err != nil || len(remainders) == 0 {
+	coverageTime := s.findFenceCoverageTime(credentials)
+	var gap tokenstore.RecordGap
+	var gapErr error
+	waitUntil(ctx, revocationTimeout, func() bool {
+		gap, gapErr = s.Tokens.FindRecordGap(s.getTokenLedger(), name, requestTime, coverageTime)
+		return gapErr != nil || !gap.AwaitsPeer || !s.mayPayFrom(gap.ApprovalsEndTime)
+	})
+	remainders, err := s.endApprovedPayments(ctx, tokens, requestTime, coverageTime)
+	if err = cmp.Or(gapErr, err); err != nil {
+		return err
+	}
+	reservations, err := s.describeOpenReservations(append(credentials, protocol.NewCredential(name, protocol.MaxPosition)), gap, coverageTime)
+	if remainders = slices.Concat(remainders, s.describeRecordGap(gap), reservations); err != nil || len(remainders) == 0 {
 		return err
 	}
 	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "token %q is revoked, but these can still pay: %s; then repeat the request",
 		name, strings.Join(remainders[:min(len(remainders), maxListedRemainderCount)], "; "))
 }
 
-// describeForgottenDescendants returns one description while a token or an approval can pay that stems from a token with name,
-// and that the node cannot end because it has no record of it.
-func (s *submissionService) describeForgottenDescendants(name string) []string {
-	startTime, mayLack := s.Tokens.MayLackDescendants(name)
-	head, maxExpiryMs := s.Store.GetHead(), startTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs
-	if !mayLack || s.Network.GetSlotTimeMs(head.Checkpoint.Slot) > maxExpiryMs || head.Governance.GetMemberTimes(s.Self).CutoffAtMs > startTime.UnixMilli() ||
-		!head.Configuration.IsActive(s.Self) || head.Configuration.GetMemberKeys(s.Self).Payment == (protocol.PublicKey{}) {
-		return nil
+// findFenceCoverageTime returns the time from which the fences of credentials end everything that a node has signed for those
+// tokens, for their descendants or under their approvals. It is zero if the ledger began with protocol version 5.
+func (s *submissionService) findFenceCoverageTime(credentials []protocol.Credential) time.Time {
+	head, transitions := s.Store.GetHead(), s.Store.GetTransitions()
+	index := slices.IndexFunc(transitions, func(transition statestore.Transition) bool { return transition.Configuration.IsVersion5() })
+	switch isUnfenced := func(credential protocol.Credential) bool { return !head.Records.IsFenced(s.Self, credential) }; {
+	case slices.ContainsFunc(credentials, isUnfenced):
+	case s.Network.Configuration.IsVersion5():
+		return time.Time{}
+	case index >= 0: // A node that is behind the activation admits operations for that long.
+		return s.Network.GetSlotTime(transitions[index].Certificate.Checkpoint.Slot).Add(protocol.MaxFinalityLag)
 	}
-	return []string{fmt.Sprintf("any token that it created or payment that it approved and that a new or restored tokens directory lacks, until %s or the revocation of the payment key",
-		time.UnixMilli(maxExpiryMs).UTC().Format(time.RFC3339Nano))}
+	return time.UnixMilli(math.MaxInt64)
 }
 
-// describeOpenReservations describes up to maxListedRemainderCount reserved transfers that a fence of one of credentials selects.
-func (s *submissionService) describeOpenReservations(credentials []protocol.Credential) (descriptions []string, _ error) {
+// mayPayFrom reports whether an operation or a counter leg that the member signed before endTime can still execute.
+func (s *submissionService) mayPayFrom(endTime time.Time) bool {
+	head := s.Store.GetHead()
+	return s.Network.GetSlotTimeMs(head.Checkpoint.Slot) <= endTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs &&
+		head.Governance.GetMemberTimes(s.Self).CutoffAtMs <= endTime.UnixMilli() && outbox.CanMemberPay(head.Configuration, s.Self)
+}
+
+// describeRecordGap returns one description while a token or an approval can pay of which the node has no record.
+func (s *submissionService) describeRecordGap(gap tokenstore.RecordGap) []string {
+	endTime := slices.MaxFunc([]time.Time{gap.DescendantsEndTime, gap.ApprovalsEndTime}, time.Time.Compare)
+	if !s.mayPayFrom(endTime) {
+		return nil
+	}
+	subject := "any token that it created or payment that it approved and that a new or restored tokens directory lacks"
+	if gap.AwaitsPeer {
+		subject = "any payment that it approved at another node of the member, unless that node runs this release and responds"
+	}
+	return []string{fmt.Sprintf("%s, until %s or the revocation of the payment key",
+		subject, time.UnixMilli(endTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs).UTC().Format(time.RFC3339Nano))}
+}
+
+// describeOpenReservations describes up to maxListedRemainderCount reserved transfers that their creditors can still accept, and that a
+// fence of one of credentials selects or that may stem from gap.
+func (s *submissionService) describeOpenReservations(credentials []protocol.Credential, gap tokenstore.RecordGap, coverageTime time.Time) (descriptions []string, _ error) {
 	head, bounds := s.Store.GetHead(), map[[8]byte]uint64{}
 	for _, credential := range credentials {
 		bounds[credential.NameHash] = max(bounds[credential.NameHash], credential.LedgerSize)
@@ -62,16 +96,24 @@ func (s *submissionService) describeOpenReservations(credentials []protocol.Cred
 		return nil, nil // No creditor can accept them.
 	}
 	for reservation := range head.Records.IterateOutgoingReservations(s.Self, protocol.OperationID{}) {
+		minAdmissionTime := time.UnixMilli(s.Network.GetSlotTimeMs(reservation.GetSlot()) - s.Network.Timing.MaxLifetimeMs)
+		if minAdmissionTime.After(coverageTime) || head.CheckReservationRevocations(s.Network, reservation) != protocol.OutcomeApplied {
+			continue
+		}
 		entry, err := s.Store.ReadOwnEntry(reservation.Position)
 		if err != nil {
 			return nil, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 				"the token is revoked, but may have requested the reserved transfer %s, which this node cannot read: %v; repeat the request", reservation.ID, err)
 		}
-		credential, err := protocol.DecodeCredential(entry.Operation.GetCredential())
+		credential, err := protocol.DecodeCredential(protocol.GetRequesterCredential(entry.Operation.GetCredential()))
+		subject := "its reserved transfer " + reservation.ID.String()
 		if bound, isSelected := bounds[credential.NameHash]; err != nil || !isSelected || credential.LedgerSize > bound {
-			continue
+			if err != nil || !s.Tokens.MayStemFromGap(gap, entry.Operation, credential, minAdmissionTime) {
+				continue
+			}
+			subject = fmt.Sprintf("the reserved transfer %s, of whose token or approval this node has no record", reservation.ID)
 		}
-		descriptions = append(descriptions, fmt.Sprintf("its reserved transfer %s, unless %s refuses it or it times out at %s", reservation.ID,
+		descriptions = append(descriptions, fmt.Sprintf("%s, unless %s refuses it or it times out at %s", subject,
 			s.getMemberName(reservation.Creditor), s.Network.GetSlotTime(head.Records.GetDeadlineSlot(reservation)).UTC().Format(time.RFC3339)))
 		if len(descriptions) == maxListedRemainderCount {
 			break
@@ -81,16 +123,20 @@ func (s *submissionService) describeOpenReservations(credentials []protocol.Cred
 }
 
 // endApprovedPayments returns a description of each approval of approvers under which a payment can still be made.
-func (s *submissionService) endApprovedPayments(ctx context.Context, approvers []*tokenstore.Token) (descriptions []string, _ error) {
+func (s *submissionService) endApprovedPayments(ctx context.Context, approvers []*tokenstore.Token, requestTime, coverageTime time.Time) (descriptions []string, _ error) {
 	if !slices.ContainsFunc(approvers, func(token *tokenstore.Token) bool { return token.HasScope(client.ScopeApprove) }) {
 		return nil, nil
 	}
-	startTime := s.Tokens.GetTime()
-	isUseUnknown := func(approval tokenstore.Approval) bool { return !s.Tokens.IsUseKnown(approval, startTime) }
-	waitUntil(ctx, revocationTimeout, func() bool { return !slices.ContainsFunc(s.Tokens.ListApprovalsBy(approvers), isUseUnknown) })
+	listApprovals := func() []tokenstore.Approval {
+		return slices.DeleteFunc(s.Tokens.ListApprovalsBy(approvers), func(approval tokenstore.Approval) bool {
+			return s.Tokens.IsEndedByFence(s.getTokenLedger(), approval, coverageTime) && s.isSignedByNode(approval)
+		})
+	}
+	isUseUnknown := func(approval tokenstore.Approval) bool { return !s.Tokens.IsUseKnown(approval, requestTime) }
+	waitUntil(ctx, requestTime.Add(revocationTimeout).Sub(s.Tokens.GetTime()), func() bool { return !slices.ContainsFunc(listApprovals(), isUseUnknown) })
 	ctx, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	for _, approval := range s.Tokens.ListApprovalsBy(approvers) {
+	for _, approval := range listApprovals() {
 		description, err := s.endApprovedPayment(ctx, approval, !isUseUnknown(approval))
 		if err != nil {
 			return nil, err
@@ -99,6 +145,12 @@ func (s *submissionService) endApprovedPayments(ctx context.Context, approvers [
 		}
 	}
 	return descriptions, nil
+}
+
+// isSignedByNode reports whether the payment of approval was requested, and if known sent, without a client's signature.
+func (s *submissionService) isSignedByNode(approval tokenstore.Approval) bool {
+	state, _, err := s.findApprovedState(approval)
+	return err == nil && (s.isOffer(state.Operation) || state.Operation.GetCredential() != nil)
 }
 
 // endApprovedPayment returns "" once nothing can pay under approval. isUseKnown states that the member's other nodes have reported its use.

@@ -18,15 +18,15 @@ import (
 // beginSubmission is beginSignedSubmission for operations that the node will sign. It adds the token's credential to them.
 func (s *submissionService) beginSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, readiness readiness) outbox.SubmitOptions {
 	s.attributeOperations(request, operations, readiness.mayPredateVersion4)
-	submitOptions := s.beginSignedSubmission(request, operations, options, readiness.refusal)
+	submitOptions := s.beginSignedSubmission(request, operations, options, readiness.refusal, true)
 	submitOptions.RowErrors = s.addPredecessorErrors(submitOptions.RowErrors, operations)
 	submitOptions.MayPredateVersion4 = readiness.mayPredateVersion4
 	return submitOptions
 }
 
 // beginSignedSubmission logs operations, and returns the options that apply the token's limits to them. The
-// caller must then pass both to the outbox.
-func (s *submissionService) beginSignedSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error) outbox.SubmitOptions {
+// caller must then pass both to the outbox. With isUnsigned, it adds the approver of each payment to its credential.
+func (s *submissionService) beginSignedSubmission(request *http.Request, operations []protocol.Operation, options responseOptions, refusal error, isUnsigned bool) outbox.SubmitOptions {
 	token, tokenErr := getToken(request), s.confirmToken(request)
 	isNoDecision := func(operation protocol.Operation) bool { return !operation.Kind.IsDecision() }
 	if errors.Is(tokenErr, tokenstore.ErrRevocationUnknown) && s.isOnlyNode() && !slices.ContainsFunc(operations, isNoDecision) {
@@ -43,7 +43,9 @@ func (s *submissionService) beginSignedSubmission(request *http.Request, operati
 	}
 	payments := make([]tokenstore.Payment, len(operations))
 	for index := range operations {
-		payments[index] = s.describePayment(&operations[index])
+		if payments[index] = s.describePayment(&operations[index]); isUnsigned {
+			s.attributeApproval(token, &payments[index], protocol.ExtensionCredential)
+		}
 	}
 	spending, err := s.beginSpending(request, payments)
 	if err != nil {
@@ -167,18 +169,21 @@ func (s *submissionService) describeOffer(exchange protocol.Operation, leg proto
 
 // signLimitedCounterLeg is SignCounterLeg within the limits of the request's token. The signature is as good
 // as a payment, so it is charged unless the same token has had one for the same offer.
-func (s *submissionService) signLimitedCounterLeg(request *http.Request, exchange protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
-	s.logSubmission(request, []protocol.Operation{exchange})
+// It adds the approver to the credential of exchange.
+func (s *submissionService) signLimitedCounterLeg(request *http.Request, exchange *protocol.Operation, leg protocol.CounterLeg) (protocol.CounterLeg, error) {
+	s.logSubmission(request, []protocol.Operation{*exchange})
 	s.submissionLog.syncRecords()
-	token, payment := getToken(request), s.describeOffer(exchange, leg)
+	token, payment := getToken(request), s.describeOffer(*exchange, leg)
 	var requestID protocol.Hash
 	if token.HasLimits() { // A backup holds it, and must confirm no guess of the root token.
 		requestID = token.ComputePaymentID(payment)
 		if err := cmp.Or(s.checkOfferDecline(requestID), s.updateLimits(request)); err != nil {
 			return protocol.CounterLeg{}, err
 		}
+		s.attributeApproval(token, &payment, protocol.ExtensionCounterCredential)
+		exchange.Extensions = payment.Operation.Extensions
 	}
-	return s.Submissions.SignCounterLeg(exchange, leg, requestID, func(isRepeat, isSigned bool) error {
+	return s.Submissions.SignCounterLeg(*exchange, leg, requestID, func(isRepeat, isSigned bool) error {
 		err := s.confirmToken(request)
 		if err != nil || !token.HasLimits() {
 			return err

@@ -98,7 +98,7 @@ func (s *Store) requestApprovalLocked(token *Token, id protocol.Hash, payment Pa
 	approval, isKnown := s.approvals[id]
 	name, bounds := token.GetName(), token.findLimit(payment.Currency)
 	switch {
-	case s.isInForce(approval):
+	case s.isInForce(approval) && !payment.omitsApprover(approval):
 		return nil
 	case approval.Decision == Declined:
 		return newDeclinedError(approval)

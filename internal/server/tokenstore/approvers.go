@@ -2,6 +2,7 @@ package tokenstore
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -12,8 +13,7 @@ import (
 // selects the earlier token, so the payment may need another approval.
 func (s *Store) identifyApprover(approval *Approval) {
 	if approval.Decision == Approved && approval.DecidedBy != RootName && approval.ApproverHash == (protocol.Hash{}) {
-		namesakes := slices.DeleteFunc(s.ListTokens(), func(token *Token) bool { return token.GetName() != approval.DecidedBy })
-		approval.ApproverHash = findHolderOfName(namesakes, approval.getRequestTime())
+		approval.ApproverHash = findHolderOfName(s.listNamesakes(approval.DecidedBy), approval.getRequestTime())
 	}
 }
 
@@ -37,6 +37,12 @@ func (s *Store) ListApprovalsBy(approvers []*Token) []Approval {
 	return slices.DeleteFunc(s.ListApprovals(), func(approval Approval) bool {
 		return !slices.ContainsFunc(approvers, func(token *Token) bool { return token.Hash == approval.ApproverHash })
 	})
+}
+
+// IsEndedByFence reports whether ledger has fenced the approver of approval, and the first request of approval follows minRequestTime.
+func (s *Store) IsEndedByFence(ledger Ledger, approval Approval, minRequestTime time.Time) bool {
+	approver := (*s.tokensByHash.Load())[approval.ApproverHash]
+	return approver != nil && ledger.IsFenced(approver.credential) && approval.getRequestTime().After(minRequestTime)
 }
 
 // FindRequester returns the token that requested approval, or nil.

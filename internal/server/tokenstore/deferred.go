@@ -40,7 +40,7 @@ func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []
 		deferred.approvals[approval.ID] = approval
 	}
 	s.suspendTokensLocked(part.Tokens)
-	part.Tokens = nil
+	part.Tokens, part.Report = nil, nil
 	part.Approvals = slices.DeleteFunc(selectDeclines(part.Approvals), func(approval Approval) bool { return s.approvals[approval.ID].ID != approval.ID })
 	s.mutex.Unlock()
 	return s.importPart(sender, part)

@@ -1,11 +1,9 @@
 package tokenstore
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -72,21 +70,15 @@ func findHolderOfName(namesakes []*Token, instant time.Time) (hash protocol.Hash
 	return hash
 }
 
-// MayLackDescendants reports whether a revocation of name affects a token that can have approved a payment, or created a token
-// that pays or approves, before startTime, at which this store was restored or began. An unknown name can have had every scope.
-// Another node of the member has every such token and approval, and sends it.
-func (s *Store) MayLackDescendants(name string) (startTime time.Time, mayLack bool) {
-	tokens := s.ListAffectedTokens(name)
-	isNameKnown := slices.ContainsFunc(tokens, func(token *Token) bool { return token.GetName() == name })
-	s.ConfirmTime()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	startTime = cmp.Or(s.getRestoreTimeLocked(), s.config.GetTime())
-	hasHeardPeer := len(s.importTimes) > 0 && len(s.deferred) == 0
-	return startTime, !hasHeardPeer && (!isNameKnown || slices.ContainsFunc(tokens, func(token *Token) bool {
-		isOlder := !token.isFromThisRun.Load() && token.CreatedAt.Before(startTime)
-		return isOlder && (token.HasScope(client.ScopeApprove) || (token.HasScope(client.ScopeOperate) && token.HasScope(client.ScopeSubmit)))
-	}))
+// listNamesakes returns the tokens with name, oldest first.
+func (s *Store) listNamesakes(name string) (namesakes []*Token) {
+	for _, token := range *s.tokensByHash.Load() {
+		if token.GetName() == name {
+			namesakes = append(namesakes, token)
+		}
+	}
+	slices.SortFunc(namesakes, compareAges)
+	return namesakes
 }
 
 // findCreator returns the named token that created t, or nil.

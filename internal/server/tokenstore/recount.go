@@ -47,6 +47,10 @@ func (t *Token) HasDailyLimit() bool { return len(t.listUsageKeys()) > 0 }
 // EncodeCredential returns the credential for the operations of a request of token. It must precede BeginSpending, so that the
 // credential names no later day than that of the charge.
 func (s *Store) EncodeCredential(token *Token) []byte {
+	return s.getChargedCredential(token).AppendTo(nil)
+}
+
+func (s *Store) getChargedCredential(token *Token) protocol.Credential {
 	credential := token.credential
 	if token.HasDailyLimit() {
 		var keyPrefix string
@@ -55,7 +59,7 @@ func (s *Store) EncodeCredential(token *Token) []byte {
 		}
 		credential.NodeData = encodeChargeData(getDay(s.config.GetLedgerTime()), keyPrefix)
 	}
-	return credential.AppendTo(nil)
+	return credential
 }
 
 func encodeChargeData(day int64, keyPrefix string) string {

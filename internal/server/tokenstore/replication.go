@@ -1,6 +1,7 @@
 package tokenstore
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,6 +24,7 @@ type tokenRecord struct {
 type sharedState struct {
 	Tokens    []tokenRecord
 	Approvals []Approval
+	Report    *storeReport `json:",omitzero"`
 }
 
 func (s *Store) captureState() sharedState {
@@ -50,7 +52,12 @@ func selectDeclines(approvals []Approval) []Approval {
 
 // ExportState returns the tokens and approvals in independent parts, for ImportState on the member's other nodes.
 func (s *Store) ExportState() (encodedParts [][]byte, _ error) {
-	return s.exportState(s.captureState())
+	s.ConfirmTime()
+	state := s.captureState()
+	s.mutex.Lock()
+	state.Report = &storeReport{cmp.Or(s.getRestoreTimeLocked(), s.config.GetTime()), len(state.Approvals)}
+	s.mutex.Unlock()
+	return s.exportState(state)
 }
 
 // ExportStateWhileBehind is ExportState for nodes that may have been removed. Of the approvals it has only the declined ones.
@@ -63,7 +70,7 @@ func (s *Store) ExportStateWhileBehind() (encodedParts [][]byte, _ error) {
 func (s *Store) exportState(state sharedState) (encodedParts [][]byte, _ error) {
 	s.markShared()
 	if s.syncFiles() != nil {
-		state.Approvals = nil // The receiver takes a decline as stored here. A revocation must still reach it.
+		state.Approvals, state.Report = nil, nil // The receiver takes a decline as stored here. A revocation must still reach it.
 	}
 	var parts []sharedState
 	for tokens := range slices.Chunk(state.Tokens, maxPartRecordCount) {
@@ -71,6 +78,9 @@ func (s *Store) exportState(state sharedState) (encodedParts [][]byte, _ error) 
 	}
 	for approvals := range slices.Chunk(state.Approvals, maxPartRecordCount) {
 		parts = append(parts, sharedState{Approvals: approvals})
+	}
+	if state.Report != nil {
+		parts = append(parts, sharedState{Report: state.Report})
 	}
 	for _, part := range parts {
 		encoded, err := json.Marshal(part)
@@ -140,6 +150,7 @@ func (s *Store) importPart(sender protocol.PublicKey, part sharedState) error {
 	s.importTimes[sender] = s.config.GetTime()
 	s.recordHolderLocked(sender, part.Tokens)
 	s.recordReportsLocked(sender, part.Approvals)
+	s.recordExportLocked(sender, part)
 	s.mutex.Unlock()
 	if len(part.Tokens) == 0 {
 		return nil

@@ -20,6 +20,8 @@ type Payment struct {
 	Offer Offer
 
 	isCharged bool
+	// statedApprover is the hash of the result of SelectApprover, or zero. It is nil without that call.
+	statedApprover *protocol.Hash
 }
 
 // Spending applies the limits of a token to one request.

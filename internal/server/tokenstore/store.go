@@ -77,6 +77,7 @@ type Store struct {
 	usages        map[usageKey]*usage
 	// importTimes is when each peer last sent tokens.
 	importTimes map[protocol.PublicKey]time.Time
+	peerReports map[protocol.PublicKey]peerReport
 	peerProofs  map[protocol.PublicKey]protocol.Hash
 	deferred    map[protocol.PublicKey]deferredState // By sender.
 	// startTime is when this store began to record usage. It knows nothing of an older token's earlier payments.
@@ -93,7 +94,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, openedAt: time.Now(), approvals: map[protocol.Hash]Approval{}, waitingCounts: map[protocol.Hash]int{}, approvalHolds: map[*Spending][]protocol.Hash{},
 		usages: map[usageKey]*usage{}, importTimes: map[protocol.PublicKey]time.Time{}, peerProofs: map[protocol.PublicKey]protocol.Hash{},
-		deferred: map[protocol.PublicKey]deferredState{}, approvalIDsByPayment: map[protocol.OperationKey][]protocol.Hash{},
+		peerReports: map[protocol.PublicKey]peerReport{}, deferred: map[protocol.PublicKey]deferredState{}, approvalIDsByPayment: map[protocol.OperationKey][]protocol.Hash{},
 	}
 	s.root = s.newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
 	s.root.isRoot = true

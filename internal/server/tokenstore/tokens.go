@@ -185,6 +185,10 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 	if err := s.checkExpiry(creator, request.ExpiresAt); err != nil {
 		return client.Token{}, err
 	}
+	if !creator.isRoot && len(s.listAncestors(creator)) >= protocol.MaxTokenAncestorCount {
+		return client.Token{}, fmt.Errorf("%w: token %q descends from %d named tokens, which is the maximum; create the token with one of those or with the root token",
+			ErrLimitExceeded, creator.GetName(), protocol.MaxTokenAncestorCount)
+	}
 	secret := rand.Text()
 	defined.Hash, defined.CreatedAt, defined.LedgerSize = hashSecret(secret), s.config.GetTime().UTC(), &ledgerSize
 	if !request.ExpiresAt.IsZero() {
@@ -260,9 +264,11 @@ func (s *Store) CountTokens() int { return len(*s.tokensByHash.Load()) }
 
 // ListTokens returns the named tokens, including revoked ones, oldest first.
 func (s *Store) ListTokens() []*Token {
-	return slices.SortedFunc(maps.Values(*s.tokensByHash.Load()), func(left, right *Token) int {
-		return cmp.Or(left.CreatedAt.Compare(right.CreatedAt), slices.Compare(left.Hash[:], right.Hash[:]))
-	})
+	return slices.SortedFunc(maps.Values(*s.tokensByHash.Load()), compareAges)
+}
+
+func compareAges(left, right *Token) int {
+	return cmp.Or(left.CreatedAt.Compare(right.CreatedAt), slices.Compare(left.Hash[:], right.Hash[:]))
 }
 
 func (s *Store) describeToken(token *Token) client.Token {

@@ -67,3 +67,20 @@ The design gave each member a counter, `revision`, which an `update` had to stat
 and no node signs an action again. Execution rejects an update that cites a block before the member's last change. A new field would have made every released command fail from a member's second update on.
 
 Under either rule, an offline key can no longer sign a promotion and the removal of the former primary from one state. Those two had no defined order before.
+
+## Protocol version 5: every token that an operation depends on
+
+Version 4 left the node to find what else a thief had caused: descendants, approvals and reserved transfers. That needs records, and testers (models) found six ways to lose one.
+Each fix added a case to the revocation's 503. In version 5 an operation states its token, its approver and the ancestors of both, and a reservation keeps that list. One fence of a name then ends them all, and the node needs no record.
+
+| Option | Why not |
+|---|---|
+| A new extension tag for the further credentials | Released clients decode operations in receipts and proofs, and refuse an unknown tag. Execution decodes embedded operations too, so a build that knew the tag could differ from 0.4.0 on version 4. |
+| One fence for all descendants and approvals of a member, when a record may be lost | It ends unrelated payments, and a node that has lost nothing cannot know that another has. |
+| Let an identity key sign fences | Not needed for safety: a node without a payment key waits for another's fence, or fails. |
+| **A value of more than 31 bytes is a list** | Chosen. Version 4 rejects it in execution, so no block changes its validity. |
+
+The approver is read before the operation is built or the leg is signed. An approval that arrives in between authorizes only the repeat (`SelectApprover`).
+
+**Cost.** 16 bytes for each credential of a list, which a token of the root token without an approver does not have. A token can have 8 ancestors. A signing client of release 0.4.0 refuses a counter leg with a list.
+The node's checks remain for version 4, for the hour after the activation, and for client-signed payments, which state no credential.
