@@ -167,15 +167,26 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 	if request.ContentLength > maxBulkBodyBytes {
 		return describeDecodingError(&http.MaxBytesError{Limit: maxBulkBodyBytes})
 	}
+	// A protobuf list has no terminator, and a proxy can end an aborted upload as if it were complete.
+	if request.ContentLength < 0 && listsProtobuf(request, "Content-Type") {
+		return newProblem(http.StatusLengthRequired, client.CodeMalformedRequest, "a protobuf body needs a Content-Length; nothing was submitted")
+	}
 	memory := getMeteredBody(request)
 	buffers := memory.budget.newReservation(request)
 	defer buffers.setSize(0)
 	receiveBufferBytes := estimateReceiveBufferMemory(request)
-	// Most lists of unknown length are far smaller than that estimate. A protobuf list of unknown length is refused unread.
-	if receiveBufferBytes > 0 && request.ContentLength < 0 && !listsProtobuf(request, "Content-Type") && memory.prefetch(chunkSizeBytes) {
+	// Most lists of unknown length are far smaller than that estimate.
+	if receiveBufferBytes > 0 && request.ContentLength < 0 && memory.prefetch(chunkSizeBytes) {
 		receiveBufferBytes = 0
 	}
 	// The body is unread while the request waits for a CPU permit. The buffers have the priority of a small request.
+	if err := buffers.growRequestToSize(min(receiveBufferBytes, maxItemBodyBytes)); err != nil {
+		return err
+	}
+	// The first read waits for that permit, so only an admitted request has read buffers. The next read repeats its error.
+	body := http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes)
+	var firstByte [1]byte
+	firstByteCount, _ := io.ReadFull(body, firstByte[:])
 	if err := buffers.growRequestToSize(min(bulkBufferMemoryBytes+receiveBufferBytes, maxItemBodyBytes)); err != nil {
 		return err
 	}
@@ -191,17 +202,13 @@ func decodeBulk[T any](writer http.ResponseWriter, request *http.Request, arrayN
 		}
 	}
 	buffered := bulkReaderPool.Get().(*bufio.Reader)
-	buffered.Reset(http.MaxBytesReader(writer, request.Body, maxBulkBodyBytes))
+	buffered.Reset(io.MultiReader(bytes.NewReader(firstByte[:firstByteCount]), body))
 	defer bulkReaderPool.Put(buffered)
 	defer buffered.Reset(nil)
 	decodeItems := func(body *bufio.Reader, arrayName string, visit func(*T, error)) error {
 		return decodeJSONItems(body, arrayName, visit)
 	}
 	if listsProtobuf(request, "Content-Type") {
-		// A protobuf list has no terminator, and a proxy can end an aborted upload as if it were complete.
-		if request.ContentLength < 0 {
-			return newProblem(http.StatusLengthRequired, client.CodeMalformedRequest, "a protobuf body needs a Content-Length; nothing was submitted")
-		}
 		decodeItems = decodeProtobufItems
 	}
 	err := decodeItems(buffered, arrayName, visitWithinBudget)

@@ -86,3 +86,25 @@ func TestSmallListOfUnknownLengthIsNotChargedForAReceiveBuffer(t *testing.T) {
 	require.EqualValues(t, bulkBufferMemoryBytes, measureHeldBytes(chunkSizeBytes/2))
 	require.EqualValues(t, httpserver.HTTP2StreamWindowSizeBytes, measureHeldBytes(chunkSizeBytes))
 }
+
+// observedBody calls beforeRead before each read.
+type observedBody struct {
+	io.ReadCloser
+	beforeRead func()
+}
+
+func (b observedBody) Read(buffer []byte) (int, error) {
+	b.beforeRead()
+	return b.ReadCloser.Read(buffer)
+}
+
+func TestListThatWaitsForItsFirstReadIsChargedOnlyItsLength(t *testing.T) {
+	const body = `{"transfers":[{}]}`
+	b := newBudget(nil, httpserver.MaxConnectionCount)
+	request := newMeteredRequest(b, "application/json", body)
+	var heldBytes []int64
+	request.ProtoMajor, request.Body = 2, observedBody{request.Body, func() { heldBytes = append(heldBytes, b.memoryBytes.Load()) }}
+	require.NoError(t, decodeBulk(httptest.NewRecorder(), request, "transfers", func(_ *client.TransferRequest, err error) { require.NoError(t, err) }))
+	require.EqualValues(t, len(body), heldBytes[0])
+	require.Greater(t, heldBytes[1], int64(bulkBufferMemoryBytes))
+}
