@@ -111,10 +111,13 @@ func newOverrideRecoveryCommand() *cobra.Command {
 		if _, err := os.Stat(dataDirectory); err != nil || file.DataDirectory == "" {
 			return fmt.Errorf("data_directory %q does not exist: start the node once, so that it can try to recover", file.DataDirectory)
 		}
-		if err := node.OverrideRecovery(dataDirectory, config.ResolvePath(filepath.Dir(*configPath), file.API.TokensDirectory)); err != nil {
-			return err
-		}
-		if err := node.AcceptStoredLedger(dataDirectory); err != nil {
+		err = runAsOwner(dataDirectory, func() error {
+			if err := node.OverrideRecovery(dataDirectory, config.ResolvePath(filepath.Dir(*configPath), file.API.TokensDirectory)); err != nil {
+				return err
+			}
+			return node.AcceptStoredLedger(dataDirectory)
+		})
+		if err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Recovery is overridden for %s. Start the node.\n", file.Member)
