@@ -9,7 +9,7 @@ Found by an independent tester (a model), testing storage and the archive. The r
 **Fix.** In each run, a chunk's closing frontier is compared with the ledger before its first use, before pruning relies on it, when the ledger reaches it, and by the daily scan. The evidence is the state, the tree, or the verified chunk that follows. A differing chunk is renamed to `.damaged`. No claim reaches beyond the ledger. The tree is rebuilt from the head's frontier down, and a stored node counts only below an ancestor that matches.
 
 **A race in the first fix.** The test failed once on a loaded machine, and in none of 100 further runs. A page was read from an unverified chunk, the background verification discarded that chunk, and the check after the read found nothing unverified.
-A delay after the read showed it. The page is now read again if its chunk's state changed meanwhile.
+A delay after the read showed it. The page is now read again if its chunk's state changed meanwhile. `TestPageOfAChunkThatIsDiscardedAfterItsReadIsNotServed` forces that order.
 
 **Rejected.** Verifying every chunk at the start would read millions of indexes.
 

@@ -111,7 +111,7 @@ func (c *testCluster) startNode(member protocol.MemberIndex, node *testNode, fs 
 	node.Service = NewService(Config{
 		Store:          OpenStore(StoreConfig{FS: fs, Directory: "/archive", FilteredRangesPath: "/state/filtered", Network: network, State: state, IsBlockFiltered: blockReader{node}.isFiltered, Logger: logger}),
 		KeepsOnlyShare: keepsOnlyShare, Self: member, Peers: c, Send: func(envelope protocol.Envelope) { c.deliverEnvelope(member, envelope) },
-		IsCatchingUp: node.isCatchingUp.Load, IsSpaceCritical: node.isSpaceCritical.Load, ReportCorruption: func(err error) { c.t.Error(err) },
+		IsCatchingUp: node.isCatchingUp.Load, IsSpaceCritical: node.isSpaceCritical.Load, ReportCorruption: func(err error) { c.t.Error(err) }, ScrubStores: state.ScrubFiles,
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var group sync.WaitGroup

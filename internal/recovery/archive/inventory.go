@@ -103,19 +103,14 @@ func (p *poller) runRound(ctx context.Context, maxInterval time.Duration) {
 	}
 	assigned := p.getAssignment()
 	counts := countCopies(p.Network.Timing, assigned, inventories, p.getLedgerSize())
-	confirmed := confirmation{assignmentHash: assigned.hash, polledAt: startTime}
-	for _, count := range counts {
-		if count.keeperCount >= assigned.getQuorum() {
-			confirmed.positions = append(confirmed.positions, count.Range)
-		}
-	}
-	confirmed.positions = newRanges(confirmed.positions...)
+	confirmed := p.newConfirmation(assigned, inventories, counts)
+	confirmed.polledAt = startTime
 	reportedSize := max(p.settledSize, handoverEnd)
 	assessed := newAssessment(counts, assigned, reportedSize)
 	assessed.inventories, assessed.settledSize = inventories, p.settledSize
 	share, others := p.listMissing(reportedSize)
 	assessed.MissingEntryCount = share.CountPositions() + others.CountPositions()
-	p.confirmation.Store(&confirmed)
+	p.confirmation.Store(confirmed)
 	p.assessment.Store(assessed)
 }
 
@@ -230,6 +225,8 @@ type copyCount struct {
 	// keeperCount is the number of its keepers that hold it. isHeld reports whether any node does.
 	keeperCount int
 	isHeld      bool
+	// respondingKeeperCount is the number of its keepers that have responded with the same assignment.
+	respondingKeeperCount int
 }
 
 // countCopies covers the positions before ledgerSize. A keeper counts only if it knows the same assignment, so that the keepers
@@ -253,16 +250,18 @@ func countCopies(timing protocol.Timing, assigned *assignment, inventories map[p
 			}
 		}
 		addChanges(anywhere, 0)
+		respondingCount := 0
 		for _, keeper := range assigned.getKeepers(segment.First / size) {
 			if claimed := inventories[keeper]; claimed.assignmentHash == assigned.hash {
 				addChanges(claimed.held, 1)
+				respondingCount++
 			}
 		}
 		slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.position, b.position) })
 		position, keeperCount := segment.First, 0
 		for _, next := range changes {
 			if next.position > position {
-				counts = append(counts, copyCount{Range{position, next.position}, keeperCount, anywhere.HasPosition(position)})
+				counts = append(counts, copyCount{Range{position, next.position}, keeperCount, anywhere.HasPosition(position), respondingCount})
 			}
 			position, keeperCount = next.position, keeperCount+next.difference
 		}

@@ -44,11 +44,9 @@ func ListKeepers(genesis *protocol.Genesis, epoch *protocol.Epoch, segment uint6
 
 // rankNodes returns the first count of nodes in the order of a hash of segment and their index. Adding or removing a node leaves the order of the others.
 func rankNodes(nodes []protocol.MemberIndex, segment uint64, count int) []protocol.MemberIndex {
-	keys := make([]uint64, 0, count+1) // Ascending. The low 16 bits of a key are the index.
-	var message [2]byte
+	keys := make([]uint64, 0, count+1) // Ascending.
 	for _, node := range nodes {
-		binary.BigEndian.PutUint16(message[:], uint16(node))
-		if key := siphash.Hash(segment, 0, message[:])<<16 | uint64(node); len(keys) < count || key < keys[count-1] {
+		if key := computeRank(node, segment); len(keys) < count || key < keys[count-1] {
 			index, _ := slices.BinarySearch(keys, key)
 			keys = slices.Insert(keys, index, key)[:min(len(keys)+1, count)]
 		}
@@ -58,6 +56,13 @@ func rankNodes(nodes []protocol.MemberIndex, segment uint64, count int) []protoc
 		ranked[index] = protocol.MemberIndex(uint16(key))
 	}
 	return ranked
+}
+
+// computeRank returns the sort key of node in segment. Its low 16 bits are node.
+func computeRank(node protocol.MemberIndex, segment uint64) uint64 {
+	var message [2]byte
+	binary.BigEndian.PutUint16(message[:], uint16(node))
+	return siphash.Hash(segment, 0, message[:])<<16 | uint64(node)
 }
 
 // getKeepers is ListKeepers from a cache. The caller must not modify the result.

@@ -13,21 +13,27 @@ import (
 // scrubIntervalDepths is the number of merge depths between two passes over all chunks: a day by default.
 const scrubIntervalDepths = 72
 
-// confirmation is the positions that two thirds of their keepers held at the latest poll. It is never stored.
+// confirmation is the positions that two thirds of their keepers, and at least one honest member, held at the latest poll. It is never stored.
 type confirmation struct {
 	assignmentHash protocol.Hash
 	positions      Ranges
+	// substituted has fewer keepers, but as many other copies, including an honest member's. The node need not hold it.
+	substituted Ranges
 	// polledAt is when that poll began, by the wall clock, which also advances while the host is suspended.
 	polledAt time.Time
 }
 
-// getConfirmedRanges returns the positions with a current confirmation under assigned. An older one does not count, because the keepers may have lost a range since.
-func (s *Service) getConfirmedRanges(assigned *assignment) Ranges {
+// getConfirmation returns the current confirmation under assigned. An older one does not count, because the keepers may have lost a range since.
+func (s *Service) getConfirmation(assigned *assignment) confirmation {
 	confirmed := s.confirmation.Load()
 	if confirmed == nil || confirmed.assignmentHash != assigned.hash || time.Since(confirmed.polledAt).Abs() > s.mergeDepth+4*s.responseTimeout {
-		return nil
+		return confirmation{}
 	}
-	return confirmed.positions
+	return *confirmed
+}
+
+func (s *Service) getConfirmedRanges(assigned *assignment) Ranges {
+	return s.getConfirmation(assigned).positions
 }
 
 // selectDeletable returns the part of positions that has a current confirmation, and that the node is not configured or assigned to hold.
@@ -36,8 +42,10 @@ func (s *Service) selectDeletable(positions Ranges) Ranges {
 		return nil
 	}
 	assigned := s.getAssignment()
+	confirmed := s.getConfirmation(assigned)
+	positions = confirmed.positions.intersectRanges(positions...).addRanges(confirmed.substituted.intersectRanges(positions...)...)
 	// No node can verify the times of protocol version 1, so such entries are never downloaded and never deleted.
-	positions = s.getConfirmedRanges(assigned).intersectRanges(positions...).subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})
+	positions = positions.subtractRanges(Range{0, s.State.GetLogFormat().UntimedEntryCount})
 	return positions.subtractRanges(assigned.selectShare(s.Network.Timing, s.Self, positions)...)
 }
 
@@ -120,7 +128,7 @@ func (s *Service) scrubChunk(directory *chunkDirectory, position uint64) (next u
 	return next
 }
 
-// IsKeeper reports whether the node's member must hold the entry at position.
-func (s *Service) IsKeeper(position uint64) bool {
-	return slices.Contains(s.getAssignment().getKeepers(position/s.Network.Timing.GetSegmentEntryCount()), s.Self)
+// IsKeeper reports whether the node's member must hold one of the entries in [first, end).
+func (s *Service) IsKeeper(first, end uint64) bool {
+	return len(s.getAssignment().selectShare(s.Network.Timing, s.Self, newRanges(Range{first, end}))) > 0
 }

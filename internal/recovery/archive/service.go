@@ -30,7 +30,9 @@ type Config struct {
 	IsCatchingUp, IsSpaceCritical func() bool
 	// ReportCorruption receives an error that shows damage to the state store or the blocks.
 	ReportCorruption func(error)
-	Registerer       prometheus.Registerer
+	// ScrubStores verifies the checksums of the state store and the blocks. It calls yield between its steps.
+	ScrubStores func(yield func(sizeBytes int) error) error
+	Registerer  prometheus.Registerer
 }
 
 // Service is a node's part in the archive: it polls the peers' inventories, downloads what the node must hold, deletes what
@@ -53,6 +55,8 @@ type Service struct {
 	assessment   atomic.Pointer[assessment]
 	// workError is the result of the latest attempt to download or delete.
 	workError atomic.Pointer[error]
+	// scrubError is the result of the latest call of ScrubStores.
+	scrubError atomic.Pointer[error]
 
 	// checkedLedgerSize is where checkHeldEntries continues. The scrubber verifies the chunks that the ledger had at the start.
 	checkedLedgerSize uint64
@@ -80,6 +84,7 @@ func (s *Service) Run(ctx context.Context) error {
 	group.Go(func() { s.pollRegion(ctx) })
 	group.Go(func() { s.runPolls(ctx) })
 	group.Go(func() { s.runScrubber(ctx) })
+	group.Go(func() { s.runStoreScrubber(ctx) })
 	group.Go(func() { s.runClaimsWriter(ctx) })
 	for downloads := newDownloader(s); ctx.Err() == nil; {
 		if err := s.checkHeldEntries(ctx); err != nil && ctx.Err() == nil {

@@ -94,6 +94,9 @@ func (s *Service) ListWarnings() (warnings []string) {
 	if err := s.workError.Load(); err != nil && *err != nil {
 		warnings = append(warnings, fmt.Sprintf("this node is not updating its archive: %v", *err))
 	}
+	if err := s.scrubError.Load(); err != nil && *err != nil {
+		warnings = append(warnings, fmt.Sprintf("the background scan cannot read the stored history, so keep the earlier backups, and stop the node to repair it: %v", *err))
+	}
 	// Before version 4, the keepers may run release 0.3.0, which reports nothing.
 	status := s.GetStatus()
 	if !s.Network.GetCurrentEpoch().IsVersion4() {

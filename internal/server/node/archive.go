@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/diskmonitor"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
@@ -19,6 +21,9 @@ const (
 	// filteredRangesFileName is in the state directory.
 	filteredRangesFileName = "filtered-ranges"
 )
+
+// errShareNeedsSpace marks a pruning step that no confirmation can make possible.
+var errShareNeedsSpace = errors.New("the oldest entries include some of which this member is a keeper")
 
 // openArchive must precede the first pruning and the first commit.
 func (n *node) openArchive() {
@@ -29,8 +34,16 @@ func (n *node) openArchive() {
 	n.archive = archive.NewService(archive.Config{
 		Store: store, KeepsOnlyShare: n.KeepsOnlyArchiveShare, Self: n.self, Registerer: n.registry,
 		IsCatchingUp:    func() bool { return n.GetStatus().State == client.NodeSyncing },
-		IsSpaceCritical: n.disk.IsSpaceCritical, ReportCorruption: n.reportReadError,
+		IsSpaceCritical: n.disk.IsSpaceCritical, ReportCorruption: n.reportReadError, ScrubStores: n.scrubStores,
 	})
+}
+
+func (n *node) scrubStores(yield func(sizeBytes int) error) error {
+	err := n.state.ScrubFiles(yield)
+	if err == nil {
+		err = n.blocks.ScrubLog(yield)
+	}
+	return addRecoveryStep(err, n.DataDirectory)
 }
 
 // connectArchive must precede the archive's first request or response.
@@ -83,5 +96,9 @@ func (n *node) runArchiveExchange(exchange func(context.Context)) error {
 // keepEntries is statestore.Config.KeepEntries. The state store opens before the archive.
 // A copy that used the released reserve would leave no space for the next start, at which the keepers may have confirmed its entries.
 func (n *node) keepEntries(first, end uint64, yield func() error) error {
-	return n.archive.KeepEntries(first, end, func() error { return errors.Join(yield(), n.disk.CheckSpaceBeyondReserve()) })
+	err := n.archive.KeepEntries(first, end, func() error { return errors.Join(yield(), n.disk.CheckSpaceBeyondReserve()) })
+	if errors.Is(err, diskmonitor.ErrOnlyReserveLeft) && n.archive.IsKeeper(first, end) {
+		return fmt.Errorf("%w: %w", errShareNeedsSpace, err)
+	}
+	return err
 }

@@ -100,19 +100,24 @@ func (l *Log) Scan(after Location, visit func(location Location, payload []byte)
 		return l.describeReadError(after, io.EOF)
 	}
 	for ; start.Segment <= end.Segment; start = (Location{Segment: start.Segment + 1, Offset: segmentHeaderSizeBytes}) {
-		endOffset := end.Offset
-		if start.Segment < end.Segment {
-			next, err := l.readSegmentHeader(start.Segment + 1)
-			if err != nil {
-				return err
-			}
-			endOffset = next.previousSizeBytes
+		endOffset, err := l.readEndOffset(start.Segment, end)
+		if err != nil {
+			return err
 		}
 		if err := l.scanSegment(start, endOffset, visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readEndOffset returns where the records of segment end, in a log that ends at end.
+func (l *Log) readEndOffset(segment uint32, end Location) (uint32, error) {
+	if segment == end.Segment {
+		return end.Offset, nil
+	}
+	next, err := l.readSegmentHeader(segment + 1)
+	return next.previousSizeBytes, err
 }
 
 func (l *Log) readSegmentHeader(number uint32) (header segmentHeader, err error) {
