@@ -1,11 +1,15 @@
-# A node with a full disk cannot start if it keeps a later archive segment, but not the first (open)
+# A node with a full disk could not start if it kept a later archive segment, but not the first
 
-**Found by** an independent tester (a model), testing the storage fixes. It is a case that the fix of [full-disk-node-cannot-start](full-disk-node-cannot-start.md) misses.
+Found by an independent tester (a model), testing the storage fixes. It is a case that the fix of [full-disk-node-cannot-start](full-disk-node-cannot-start.md) missed.
 
-**How it showed.** With the runbook's settings and 127 MiB free, three starts failed to reserve 128 MiB, in both runs. A keeper of the first segment starts. Nothing is lost, and more space helps.
+**Symptom.** With the runbook's settings and 127 MiB free, three starts failed to reserve 128 MiB. A keeper of the first segment started.
 
-**Cause, by the code.** A pruning step spans the boundary of two segments, and fails as a whole with `ErrOnlyReserveLeft`. The oldest entry is still in the first segment, so `isKeeperOfOldestEntry` is false.
+**Cause.** A pruning step spans several segments, and fails as a whole with `ErrOnlyReserveLeft`. The node gave up its reserve only if it kept the oldest entry.
 
-**Untried.** End each step at a segment's boundary.
+**Fix.** It also does if the failed step has any entry that it keeps, because no later start could take that step either.
 
-**Test.** It has no expected-failure test yet.
+**Rejected.** Ending each step at a segment's boundary. A step ends at a finalization, so the next one would still begin with a few entries of the first segment.
+
+**Cost.** As in the first fix.
+
+**Tests.** `TestKeeperOfOnlyLaterSegmentsStartsOnAFullDisk`.

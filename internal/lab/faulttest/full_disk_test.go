@@ -76,18 +76,7 @@ func TestShorterRetentionRecoversANodeWithAFullDisk(t *testing.T) {
 		file.History.Retention, file.History.Archive = longRetention, config.ArchiveAll
 		return nil
 	}})
-	for min(sumAllocatedBytes(c.getPath(plain, "reserve")), sumAllocatedBytes(c.getPath(signer, "reserve"))) < diskmonitor.ReserveSizeBytes {
-		requests := make([]client.TransferRequest, 4000)
-		for offset := range requests {
-			requests[offset] = newTransfer(1)
-			requests[offset].Memo = strings.Repeat("m", 1900)
-		}
-		_, err := c.retryingClients[plain].SubmitTransfers(newContext(t), requests, client.Options{Wait: true})
-		requireNoError(t, err)
-		if sizeBytes := sumAllocatedBytes(c.getPath(plain, "blocks")); sizeBytes > 2*diskmonitor.ReserveSizeBytes {
-			t.Fatalf("expected a reserve beside %d bytes of blocks, actual none", sizeBytes)
-		}
-	}
+	c.payUntilReserved(t, plain, signer)
 	loadEnd := time.Now()
 	c.waitForKeepers(t, keeper)
 	for _, index := range []int{plain, signer} {
@@ -98,12 +87,7 @@ func TestShorterRetentionRecoversANodeWithAFullDisk(t *testing.T) {
 		c.startNodes(t, index)
 		devnettest.RequireText(t, c.waitForFailure(t, index), "shorten history.retention")
 
-		configPath := filepath.Join(filepath.Dir(c.Nodes[index].DataDirectory), "node.toml")
-		file, err := config.ReadFile(configPath)
-		requireNoError(t, err)
-		file.History.Retention, file.History.Archive = snapshot.GetMinRetention(timing).String(), config.ArchiveShare
-		text, err := file.Encode()
-		requireNoError(t, errors.Join(err, os.WriteFile(configPath, text, 0o600)))
+		c.shortenRetention(t, index, timing)
 		firstSegmentPath := c.getPath(index, "blocks/log/0000000001.log")
 		if index == signer { // Its earlier runs saw a confirmation, but only a current one counts. It must not spend its reserve on copies either.
 			c.killNodes(t, 0, keeper)
@@ -122,6 +106,51 @@ func TestShorterRetentionRecoversANodeWithAFullDisk(t *testing.T) {
 		})
 		c.sendTransfer(t, index, 1)
 	}
+}
+
+func TestKeeperOfOnlyLaterSegmentsStartsOnAFullDisk(t *testing.T) {
+	testtier.RequireFull(t)
+	const signer = signerCount - 1 // It is no keeper of the first segment. A pruning step spans several.
+	timing := protocol.GetDefaultTiming()
+	timing.MergeDepthMs, timing.EpochGraceMs, timing.ArchiveKeeperCount, timing.ArchiveSegmentEntries = 4000, 4000, signerCount, 4096
+	c := startCluster(t, devnet.Layout{NodeCount: signerCount + 1, Timing: &timing})
+	c.payUntilReserved(t, signer, signer)
+	loadEnd := time.Now()
+	c.waitForKeepers(t, 0)
+	c.waitForStatus(t, signer, func(status client.StatusReport) bool {
+		return status.Checkpoint.Time.Sub(loadEnd) > 2*snapshot.GetMinRetention(timing)
+	})
+	c.fillDisk(t, signer)
+	c.shortenRetention(t, signer, timing)
+	c.startNodes(t, signer)
+	c.waitForStatus(t, signer, isReady)
+	c.sendTransfer(t, signer, 1)
+}
+
+// payUntilReserved stores so much history that the nodes with the indexes payer and signer have their whole reserves.
+func (c *cluster) payUntilReserved(t *testing.T, payer, signer int) {
+	for min(sumAllocatedBytes(c.getPath(payer, "reserve")), sumAllocatedBytes(c.getPath(signer, "reserve"))) < diskmonitor.ReserveSizeBytes {
+		requests := make([]client.TransferRequest, 4000)
+		for offset := range requests {
+			requests[offset] = newTransfer(1)
+			requests[offset].Memo = strings.Repeat("m", 1900)
+		}
+		_, err := c.retryingClients[payer].SubmitTransfers(newContext(t), requests, client.Options{Wait: true})
+		requireNoError(t, err)
+		if sizeBytes := sumAllocatedBytes(c.getPath(payer, "blocks")); sizeBytes > 2*diskmonitor.ReserveSizeBytes {
+			t.Fatalf("expected a reserve beside %d bytes of blocks, actual none", sizeBytes)
+		}
+	}
+}
+
+// shortenRetention configures the node with index as the error of a full disk advises.
+func (c *cluster) shortenRetention(t *testing.T, index int, timing protocol.Timing) {
+	configPath := filepath.Join(filepath.Dir(c.Nodes[index].DataDirectory), "node.toml")
+	file, err := config.ReadFile(configPath)
+	requireNoError(t, err)
+	file.History.Retention, file.History.Archive = snapshot.GetMinRetention(timing).String(), config.ArchiveShare
+	text, err := file.Encode()
+	requireNoError(t, errors.Join(err, os.WriteFile(configPath, text, 0o600)))
 }
 
 // fillDisk stops the node with index, and gives it a disk that its data exceeds.

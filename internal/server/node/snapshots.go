@@ -73,7 +73,7 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	}
 	reserveSizeBytes := n.getReserveSizeBytes()
 	// A later start needs the whole reserve to prune, unless it cannot delete the oldest entry anyway. A node that never had it owes none.
-	if n.isKeeperOfOldestEntry() || n.disk.HadMinReserve() {
+	if n.isKeeperOfOldestEntry() || errors.Is(err, errShareNeedsSpace) || n.disk.HadMinReserve() {
 		reserveSizeBytes = n.disk.LimitReserveSize(reserveSizeBytes)
 	}
 	if errors.Is(err, context.Canceled) {
@@ -87,7 +87,7 @@ func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 
 func (n *node) isKeeperOfOldestEntry() bool {
 	for first := range n.state.IterateHeldRanges() {
-		return n.archive.IsKeeper(first)
+		return n.archive.IsKeeper(first, first+1)
 	}
 	return false
 }
