@@ -26,9 +26,12 @@ type Batch struct {
 	Signature  Signature
 	// AttemptProof is set only in protocol version 3, for a batch of expiry markers without Extensions.
 	AttemptProof *AttemptProof
+	// Countersignature is set only from protocol version 5 on.
+	Countersignature *Countersignature
 
 	// Digest is the signed content and the batch's identity: the SHA-256 of the encoded key,
-	// reference and operation count, followed by each operation's hash.
+	// reference and operation count, followed by each operation's hash. It also covers a Countersignature,
+	// which the signed content omits.
 	Digest Hash
 	// Encoded is the encoding of the batch, with the envelopes that Operations hold.
 	Encoded []byte
@@ -36,6 +39,8 @@ type Batch struct {
 	NeedsVersion2 bool
 	// NeedsVersion4 reports whether the batch is invalid in an epoch before protocol version 4. Decoding sets it.
 	NeedsVersion4 bool
+	// NeedsVersion5 reports whether the batch has an attestation, which is invalid before protocol version 5. Decoding sets it.
+	NeedsVersion5 bool
 
 	memos    batchMemos
 	deferred *deferredSignature
@@ -148,6 +153,9 @@ func readFilteredBatch(reader *codec.Reader) *Batch {
 		batch.AttemptProof.checkMarkers(reader, batch.Operations)
 	}
 	hasher.Sum(batch.Digest[:0])
+	if batch.Countersignature != nil {
+		batch.Countersignature.signedDigest = batch.computeSignedDigest(reader.GetBytesSince(startOffset)[:batch.memos.headerSizeBytes])
+	}
 	batch.Member = batch.Operations[0].Member
 	batch.Signature = ReadSignature(reader)
 	if batch.Encoded = reader.GetBytesSince(startOffset); batch.GetSizeBytes() > MaxBatchSizeBytes {
@@ -156,15 +164,18 @@ func readFilteredBatch(reader *codec.Reader) *Batch {
 	return batch
 }
 
-// readHeader decodes what precedes the operations.
+// readHeader decodes what precedes the operations. allowsProof permits an AttemptProof or an attestation.
 func (b *Batch) readHeader(reader *codec.Reader, allowsProof bool) (operationCount int) {
 	reader.ReadInto(b.Key[:])
 	b.Reference = Reference{Slot: ReadSlot(reader), Block: ReadHash(reader)}
+	if allowsProof {
+		b.readAttestation(reader)
+	}
 	if operationCount = reader.ReadCount("operation count", MaxBatchOperationCount); operationCount != extensionsMarker {
 		return operationCount
 	}
 	b.NeedsVersion2 = true
-	if encoded := reader.ReadBytes("extensions size", maxExtensionsBytes); len(encoded) == 0 && allowsProof && reader.GetError() == nil {
+	if encoded := reader.ReadBytes("extensions size", maxExtensionsBytes); len(encoded) == 0 && allowsProof && !b.NeedsVersion5 && reader.GetError() == nil {
 		b.AttemptProof = readAttemptProof(reader)
 		b.NeedsVersion4 = b.AttemptProof.needsVersion4
 	} else {
@@ -180,13 +191,13 @@ func (b *Batch) AppendTo(buffer []byte) []byte { return append(buffer, b.Encoded
 // IsValidIn reports whether the protocol version of configuration has every kind and extension that b uses.
 func (b *Batch) IsValidIn(configuration *Configuration) bool {
 	return (!b.NeedsVersion2 || configuration.IsVersion2()) && (b.AttemptProof == nil || configuration.IsVersion3()) &&
-		(!b.NeedsVersion4 || configuration.IsVersion4())
+		(!b.NeedsVersion4 || configuration.IsVersion4()) && (!b.NeedsVersion5 || configuration.IsVersion5())
 }
 
 // CountSignatures returns the signatures in b, which count toward Parameters.MaxBlockSignatures.
 func (b *Batch) CountSignatures() int {
 	count := 1
-	if b.AttemptProof != nil {
+	if b.AttemptProof != nil || b.Countersignature != nil {
 		count++
 	}
 	for index := range b.Operations {
@@ -199,7 +210,11 @@ func (b *Batch) CountSignatures() int {
 
 // CollectSignatures implements Signed.
 func (b *Batch) CollectSignatures(checks *SignatureChecks) error {
-	checks.Add(b.Key, DomainBatch, b.Digest[:], b.Signature)
+	signedDigest := b.getSignedDigest()
+	checks.Add(b.Key, DomainBatch, signedDigest[:], b.Signature)
+	if countersignature := b.Countersignature; countersignature != nil {
+		checks.Add(countersignature.Key, DomainAttestation, signedDigest[:], countersignature.Signature)
+	}
 	if proof := b.AttemptProof; proof != nil {
 		checks.Add(proof.Key, DomainBatch, proof.Digest[:], proof.Signature)
 	}

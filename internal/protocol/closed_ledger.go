@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/lindqvist-cooperative/ledger/internal/protocol/canonicaljson"
 
-// ClosedLedger is an earlier ledger that has lost its quorum for good. Execution does not read it.
+// ClosedLedger is an earlier ledger that has lost its quorum for good. Execution reads only UsedIDs.LatestTimeMs, from protocol version 5 on.
 type ClosedLedger struct {
 	GenesisHash Hash `json:"genesis_hash"`
 	// LedgerSize and LogRoot are those of the checkpoint at which the ledger was closed.

@@ -42,8 +42,12 @@ type deferredSignature struct {
 // SignExtendedBatch builds a batch without blocking. For an ExternalSigner the result has its final Digest and size,
 // but no signature: send only the result of its RequestSigned.
 func SignExtendedBatch(genesisHash Hash, signer Signer, reference Reference, extensions Extensions, operations []Operation) (*Batch, error) {
+	return signBatchSection(genesisHash, signer, reference, encodeExtensionsSection(extensions), operations)
+}
+
+func signBatchSection(genesisHash Hash, signer Signer, reference Reference, section []byte, operations []Operation) (*Batch, error) {
 	var deferred *deferredSignature
-	batch, err := BuildExtendedBatch(genesisHash, signer.GetPublicKey(), reference, extensions, operations, func(message []byte) (Signature, error) {
+	batch, err := buildBatch(genesisHash, signer.GetPublicKey(), reference, section, operations, func(message []byte) (Signature, error) {
 		if external := findExternalSigner(signer); external != nil {
 			deferred = &deferredSignature{signer: external, message: message}
 			return Signature{}, nil

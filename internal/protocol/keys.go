@@ -79,6 +79,8 @@ const (
 	DomainNomination Domain = "lindqvist/nomination"
 	DomainSnapshot   Domain = "lindqvist/snapshot"
 	DomainBackup     Domain = "lindqvist/backup"
+	// DomainAttestation is that of a Countersignature.
+	DomainAttestation Domain = "lindqvist/attestation"
 	// DomainProbe tests an ExternalSigner. Nothing accepts its signatures.
 	DomainProbe Domain = "lindqvist/probe"
 )

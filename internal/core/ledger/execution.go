@@ -20,6 +20,8 @@ type execution struct {
 	// activationSlot and maxVersion3ExpiryMs are the results of Summary.findActivationSlot and Summary.GetMaxVersion3ExpiryMs.
 	activationSlot      protocol.Slot
 	maxVersion3ExpiryMs int64
+	// version4EndMs is the result of Summary.getVersion4EndMs.
+	version4EndMs int64
 	// earlyBatches has the deferred batches of the chain block by their buffer keys, of which tableBufferedBatches has none.
 	earlyBatches map[string]BufferedBatch
 	// ownsAmounts reports whether the layer's supply maps are copies of the parent's.
@@ -47,7 +49,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 		e.ignoresMarkerKeys = HasOnlyVersion3Entries(e.firstVersion3Slot, e.windowStart)
 	}
 	e.activationSlot, e.maxVersion3ExpiryMs = target.findActivationSlot(network), target.GetMaxVersion3ExpiryMs(network)
-	e.cursor.blocks = target.Blocks
+	e.version4EndMs, e.cursor.blocks = target.getVersion4EndMs(network), target.Blocks
 	if err := e.releaseOverdue(); err != nil {
 		return err
 	}
@@ -66,6 +68,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 	if len(target.consumptions) > 0 {
 		if target.Configuration.IsVersion2() {
 			e.recordParentLogRoot()
+			e.storeVersion4End()
 			e.storeAttempts()
 			e.storeFingerprints()
 		}
@@ -92,11 +95,14 @@ func (e *execution) getNextPosition() uint64 {
 func (e *execution) executeBatch(batch *protocol.Batch) error {
 	e.referenceTimeMs = e.network.GetSlotTimeMs(batch.Reference.Slot)
 	isReferenceKnown := batch.Reference.Slot < e.layer.Checkpoint.Slot && e.branch.hasChainBlock(batch.Reference)
-	hasValidProofKey := e.hasValidProofKey(batch)
+	hasValidProofKey, permitsForgottenIDs := e.hasValidProofKey(batch), e.permitsForgottenIDs(batch)
 	for index := range batch.Operations {
 		e.cursor.advanceOperation(e.branch)
 		operation := &batch.Operations[index]
 		outcome := e.checkAdmission(batch, operation, isReferenceKnown, hasValidProofKey)
+		if outcome == protocol.OutcomeApplied && !permitsForgottenIDs && mayHaveForgottenEntry(e.network, e.layer.Configuration, batch.Reference, operation) {
+			outcome = protocol.OutcomeUnauthorized
+		}
 		if outcome == protocol.OutcomeApplied {
 			var err error
 			if outcome, err = e.executeUnlessDuplicate(operation); err != nil {

@@ -46,6 +46,7 @@ const (
 	tableSequenceBytes                  // Member -> its use of sequencePool.
 	tableBufferBytes                    // Member -> its use of bufferPool.
 	tableEntryCounts                    // First member -> countGroup, as variable-length integers.
+	tableVersion4EndSlot                // The empty key -> the result of findVersion4EndSlot.
 
 	tableCount
 )

@@ -16,16 +16,17 @@ func HasAuthorityAt(configuration *protocol.Configuration, batch *protocol.Batch
 			return false
 		}
 	}
-	return batch.IsValidIn(configuration)
+	return batch.IsValidIn(configuration) && (batch.Countersignature == nil || batch.IsAttestedIn(configuration))
 }
 
 // AddLateBatch is AddBatch for a batch whose expired operations need their entries. The router resends it until the
 // ledger time deadlineMs, and never signs it again.
 func (r *Router) AddLateBatch(batch *protocol.Batch, deadlineMs int64) {
+	batch = r.attestBatch(batch)
 	if tracked := r.tracked[batch.Digest]; tracked != nil && !tracked.hasAuthority {
 		r.releaseBatch(tracked)
 	}
-	r.AddBatch(batch)
+	r.queueBatch(batch, false)
 	// The caller has checked the authority, at a checkpoint that the router may not have yet.
 	tracked := r.tracked[batch.Digest]
 	tracked.maxExpiryMs, tracked.hasAuthority = max(tracked.maxExpiryMs, deadlineMs), true

@@ -10,7 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// batchOverheadBytes bounds the key, reference, count and signature of a batch.
+// batchOverheadBytes bounds the key, reference, attestation marker, count and signature of a batch.
 const batchOverheadBytes = 144
 
 // RouterConfig connects a Router to its node.
@@ -160,8 +160,9 @@ func (r *Router) addNewUsage(added usage) {
 	r.window.addedCost += added.getCost()
 }
 
-// AddBatch queues a client-signed batch, unless the router already has it.
-func (r *Router) AddBatch(batch *protocol.Batch) { r.queueBatch(batch, false) }
+// AddBatch queues a client-signed batch, unless the router already has it. The router attests a batch of the node's member,
+// so the caller must have checked every ID of that.
+func (r *Router) AddBatch(batch *protocol.Batch) { r.queueBatch(r.attestBatch(batch), false) }
 
 func (r *Router) queueBatch(batch *protocol.Batch, isOwn bool) {
 	if r.tracked[batch.Digest] == nil {
@@ -379,7 +380,7 @@ func (r *Router) signBatch(operations []protocol.Operation, extensions protocol.
 	if r.config.SelectReference != nil {
 		reference = r.config.SelectReference(r.final)
 	}
-	batch, err := protocol.SignExtendedBatch(r.config.Network.GenesisHash, r.signer, reference, extensions, operations)
+	batch, err := protocol.SignNodeBatch(r.epoch.Configuration, r.config.Network.GenesisHash, r.signer, reference, extensions, operations)
 	if err != nil {
 		panic(fmt.Errorf("the router received operations that cannot be encoded as one batch: %w", err))
 	}

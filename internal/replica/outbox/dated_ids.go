@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -43,6 +44,25 @@ func (c *idClassifier) checkForeignID(operation *protocol.Operation, entries *id
 		return &UnverifiableIDError{Missing: entries.Missing}
 	}
 	return &UnverifiableIDError{MinTime: time.UnixMilli(c.getMinIDTimeMs(entries)).UTC(), Missing: entries.Missing}
+}
+
+// ErrNeedsAttestation refuses another member's batch that the ledger executes only with the attestation of that member's node.
+var ErrNeedsAttestation = errors.New("only a node of the signing member can submit an ID that may be older than the ledger's duplicate window")
+
+// checkAttestation returns an error if batch needs an attestation that the node cannot add.
+func (m *Machine) checkAttestation(batch *protocol.Batch, head *ledger.Summary, maxSignatureCount int) error {
+	const maxSizeBytes = protocol.MaxBatchSizeBytes - protocol.CountersignatureSizeBytes
+	switch network := m.config.Network; {
+	case !head.LacksAttestation(network, batch):
+		return nil
+	case batch.Member != m.config.Self:
+		minTimeMs := ledger.GetRememberedTimeMs(network, batch.Reference, &batch.Operations[0]) + network.Timing.MaxLifetimeMs
+		return fmt.Errorf("%w; this node admits only a UUID of version 7 with a time from %s on", ErrNeedsAttestation, formatTime(minTimeMs))
+	case batch.GetSizeBytes() > maxSizeBytes || batch.CountSignatures() >= maxSignatureCount:
+		return fmt.Errorf("%w: the batch has %d bytes and %d signatures, expected at most %d and %d, because the node adds its attestation",
+			ErrInvalidOperation, batch.GetSizeBytes(), batch.CountSignatures(), maxSizeBytes, maxSignatureCount-1)
+	}
+	return nil
 }
 
 // UnverifiableIDError refuses an ID that may have been used in history which the node lacks.

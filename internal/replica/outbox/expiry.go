@@ -98,7 +98,7 @@ func (r *recordResolver) sendLateWork(work *lateWork) error {
 			operations[index] = *unsigned[index]
 		}
 		signer := submission.SelectSigner(r.final.Configuration, r.config.Self, r.config.PaymentSigner, r.config.IdentitySigner)
-		batch, err := protocol.SignBatch(network.GenesisHash, signer, reference, operations)
+		batch, err := protocol.SignNodeBatch(r.final.Configuration, network.GenesisHash, signer, reference, nil, operations)
 		if err != nil {
 			return err
 		}

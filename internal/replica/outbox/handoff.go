@@ -98,10 +98,19 @@ func (v *ledgerView) hasOwnPaymentKey(batch *protocol.Batch, head *ledger.Summar
 func (m *Machine) adoptForwarded(forwarded []*protocol.Batch) {
 	for _, batch := range forwarded {
 		head := m.config.Store.GetHead()
-		results, indexes, _ := m.ids.classifyBatch(batch, head)
+		results, indexes, obstacle := m.ids.classifyBatch(batch, head)
+		// The router sends and attests the whole batch, whose sender may be faulty.
+		if (obstacle != nil && ledger.MayHaveForgottenEntries(m.config.Network, head.Configuration, batch)) || m.hasPredecessorID(batch) {
+			continue
+		}
 		indexes = slices.DeleteFunc(indexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
 		if len(indexes) > 0 && m.checkBatch(batch, head, indexes, nil) == nil {
 			m.storeBatch(batch, indexes, results)
 		}
 	}
+}
+
+func (m *Machine) hasPredecessorID(batch *protocol.Batch) bool {
+	return m.config.CheckPredecessorID != nil &&
+		slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return m.config.CheckPredecessorID(operation.ID) != nil })
 }

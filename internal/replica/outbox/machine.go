@@ -75,6 +75,9 @@ type Settings struct {
 	// once the node is current, and must not call the machine.
 	IsCredentialRevoked func(protocol.Credential) bool
 	IsBatchOutdated     func(*protocol.Batch) bool
+	// CheckPredecessorID, unless nil, fails for an ID of the member that may have an entry on a preceding ledger. The machine
+	// applies it to the batches that peers forward. The caller must apply it to requests.
+	CheckPredecessorID func(protocol.OperationID) error
 }
 
 // Config connects the machines to a driver.

@@ -158,7 +158,10 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 		return describeMissingAuthority(batch, head)
 	case canExecute && !m.config.Store.HasChainBlock(batch.Reference):
 		return fmt.Errorf("%w: block %s of slot %d is not a final block within the maximum lifetime", ErrUnknownReference, batch.Reference.Block, batch.Reference.Slot)
-	case !hasPayment && int(m.table.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount:
+	}
+	if err := m.checkAttestation(batch, head, maxSignatureCount); err != nil {
+		return err
+	} else if !hasPayment && int(m.table.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount {
 		return nil
 	}
 	var loadErr error

@@ -64,6 +64,10 @@ func (s *queryService) convertToProblem(err error) *client.Problem {
 	switch {
 	case errors.Is(err, memo.ErrDetached):
 		return newProblem(http.StatusGone, client.CodeHistoryPruned, "%v; ask another node of this member, or set omit_memos", err)
+	case errors.Is(err, outbox.ErrNeedsAttestation):
+		problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "%v", err)
+		problem.Field = "id"
+		return problem
 	case errors.Is(err, errRejectedAction):
 		return withReason("FF01", newProblem(http.StatusUnprocessableEntity, client.CodeBatchRefused, "%v", err))
 	case errors.Is(err, outbox.ErrBatchRefused):

@@ -12,16 +12,10 @@ import (
 // the first one by then, or whether store cannot rule that out. An honest node sends no such batch, so a producer
 // drops one that another member relays. See journal/bugs/faulty-node-pays-old-id-again.md.
 func MayRepeatID(network *protocol.Network, store *statestore.Store, batch *protocol.Batch) bool {
-	// Execution remembers each entry from minTimeMs on for as long as batch can get entries.
-	minTimeMs := ledger.GetLateDeadlineMs(network, batch.Reference) - network.Timing.DuplicateWindowMs
 	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool {
-		minTimeMs := max(minTimeMs, operation.ExpiresAtMs-network.Timing.DuplicateWindowMs)
-		// An ID that is dated after a time by the maximum lifetime has no entry before that time.
-		isUnusedBefore := func(timeMs int64) bool {
-			return ledger.IsDatedAhead(operation.ID, timeMs+network.Timing.MaxLifetimeMs-1)
-		}
+		minTimeMs := ledger.GetRememberedTimeMs(network, batch.Reference, &operation)
 		kind := operation.Kind
-		if kind == protocol.KindGovernance || kind == protocol.KindExpiryMarker || kind.RevokesToken() || isUnusedBefore(minTimeMs) {
+		if kind == protocol.KindGovernance || kind == protocol.KindExpiryMarker || kind.RevokesToken() || ledger.IsUnusedBefore(network, operation.ID, minTimeMs) {
 			return false
 		}
 		resolution, err := store.ResolveID(operation.GetKey())
@@ -30,8 +24,7 @@ func MayRepeatID(network *protocol.Network, store *statestore.Store, batch *prot
 			return true
 		case resolution.Missing != nil && resolution.GetDecidingEntry().Operation == nil:
 			// A node without the history admits these kinds too, since a second entry of theirs moves no money.
-			isHarmless := kind.IsDecision() || kind == protocol.KindRecall || kind == protocol.KindRecallRefusal
-			return !isHarmless && !isUnusedBefore(network.GetSlotTimeMs(resolution.FirstKnownSlot))
+			return !ledger.IsRepeatHarmless(kind) && !ledger.IsUnusedBefore(network, operation.ID, network.GetSlotTimeMs(resolution.FirstKnownSlot))
 		}
 		// Before protocol version 4, an attempt can follow an expiry or a lack of funds.
 		deciding := resolution.GetDecidingEntry()

@@ -247,6 +247,12 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 		return nil, err
 	}
 	keyring.SealingSecret = n.Keys.Identity
+	idDirectory, memberName := filepath.Join(filepath.Dir(n.BalancesFile), predecessorids.DirectoryName), n.network.GetPeerEpoch().GetMemberName(n.member)
+	predecessorIDs, err := predecessorids.Open(idDirectory, n.network.Predecessors, memberName)
+	if err != nil {
+		return nil, err
+	}
+	n.closers = append(n.closers, predecessorIDs)
 	paymentSigner := n.Keys.newPaymentSigner()
 	if n.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
@@ -255,6 +261,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 			IdentitySigner: protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
 			IgnoresStalls:  n.IgnoresStalls, TrustsDatedIDs: n.TrustsDatedIDs,
 			IsCredentialRevoked: n.isCredentialRevoked, IsBatchOutdated: n.isBatchOutdated,
+			CheckPredecessorID: func(id protocol.OperationID) error { return predecessorIDs.CheckID(memberName, id) },
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendOutboxEnvelope, ListOtherNodes: n.listTokenPeers, Logger: n.Logger,
 		BeforeWrite: func() { n.apiHandler.Load().SyncLog() }, ExternalSigners: n.Keys.ExternalPayment,
@@ -265,12 +272,6 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 	if err := n.openTokens(); err != nil {
 		return nil, err
 	}
-	idDirectory := filepath.Join(filepath.Dir(n.BalancesFile), predecessorids.DirectoryName)
-	predecessorIDs, err := predecessorids.Open(idDirectory, n.network.Predecessors, n.network.GetPeerEpoch().GetMemberName(n.member))
-	if err != nil {
-		return nil, err
-	}
-	n.closers = append(n.closers, predecessorIDs)
 	listener, err := net.Listen("tcp", n.APIListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("listen for the API: %w", err)

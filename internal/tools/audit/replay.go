@@ -124,14 +124,14 @@ func (r *replayer) executePending() error {
 }
 
 // buildBatches gives each run of one member's operations the key that is in force for them, so the
-// executor still refuses those of an inactive member or a revoked key.
+// executor still refuses those of an inactive member or a revoked key. From protocol version 5 on, each batch counts as attested.
 func (r *replayer) buildBatches(entries []ledger.Entry) (batches []*protocol.Batch) {
 	operations := make([]protocol.Operation, len(entries))
 	for index, entry := range entries {
 		operations[index] = *entry.Operation
 		key, reference := selectSigningKey(r.head.Configuration, entry.Operation), r.selectReference(entry)
 		if len(batches) == 0 || batches[len(batches)-1].Key != key || batches[len(batches)-1].Reference != reference {
-			batches = append(batches, &protocol.Batch{Key: key, Reference: reference, Operations: operations[index:index]})
+			batches = append(batches, &protocol.Batch{Key: key, Reference: reference, Operations: operations[index:index], NeedsVersion5: r.head.Configuration.IsVersion5()})
 		}
 		batch := batches[len(batches)-1]
 		batch.Operations = batch.Operations[:len(batch.Operations)+1]

@@ -53,7 +53,7 @@ func (c *Chain) SignBatchWith(signer protocol.Signer, reference protocol.Referen
 		}
 		completed[index] = operation
 	}
-	batch, err := protocol.SignBatch(c.Network.GenesisHash, signer, reference, completed)
+	batch, err := protocol.SignNodeBatch(c.State.GetHead().Configuration, c.Network.GenesisHash, signer, reference, nil, completed)
 	if err != nil {
 		c.test.Fatal(err)
 	}

@@ -7,8 +7,7 @@ func (c *Chain) SignInSequence(signer protocol.Signer, sequence protocol.Sequenc
 	c.test.Helper()
 	plain := c.SignBatch(operations...)
 	extensions := protocol.Extensions(nil).ReplaceValue(protocol.ExtensionSequence, sequence.AppendTo(nil))
-	batch, err := protocol.BuildExtendedBatch(c.Network.GenesisHash, signer.GetPublicKey(), plain.Reference, extensions, plain.Operations,
-		func(message []byte) (protocol.Signature, error) { return signer.Sign(message), nil })
+	batch, err := protocol.SignNodeBatch(c.State.GetHead().Configuration, c.Network.GenesisHash, signer, plain.Reference, extensions, plain.Operations)
 	if err != nil {
 		c.test.Fatal(err)
 	}

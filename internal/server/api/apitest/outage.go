@@ -53,7 +53,7 @@ func (l *Ledger) CommitOperations(operations ...protocol.Operation) []ledger.Ent
 	return entries
 }
 
-// SignBatch signs operations with the key that their member and kind need, citing the committed head. An expiry of 0 becomes the latest one allowed.
+// SignBatch signs operations as their node does, with the key that their member and kind need, citing the committed head. An expiry of 0 becomes the latest one allowed.
 func (l *Ledger) SignBatch(operations ...protocol.Operation) *protocol.Batch {
 	head := l.Nodes[0].store.GetHead().Checkpoint
 	operations = slices.Clone(operations)
@@ -66,7 +66,8 @@ func (l *Ledger) SignBatch(operations ...protocol.Operation) *protocol.Batch {
 	if operations[0].Kind == protocol.KindGovernance {
 		purpose = "administration"
 	}
-	batch, err := protocol.SignBatch(l.network.GenesisHash, protocoltest.GetSigner(operations[0].Member, purpose), protocol.Reference{Slot: head.Slot, Block: head.Block}, operations)
+	batch, err := protocol.SignNodeBatch(l.network.GetCurrentEpoch().Configuration, l.network.GenesisHash, protocoltest.GetSigner(operations[0].Member, purpose),
+		protocol.Reference{Slot: head.Slot, Block: head.Block}, nil, operations)
 	l.checkError(err)
 	return batch
 }
