@@ -82,8 +82,11 @@ func (t *Transport) establishConnection(ctx context.Context, conn net.Conn, tlsC
 	roundTripCount := time.Duration(1)
 	if dialed == nil {
 		t.offerHandoff(tlsConfig)
+		t.offerProofSession(tlsConfig)
 		if c.session = tls.Server(c.socket, tlsConfig); t.isHandoff(ctx, c.session) {
 			return t.receiveHandoff(ctx, c.session)
+		} else if state := c.session.ConnectionState(); state.HandshakeComplete && state.NegotiatedProtocol == t.formatProofProtocol() {
+			return t.receiveProof(c.session)
 		}
 	} else {
 		c.session, roundTripCount = tls.Client(c.socket, tlsConfig), 2

@@ -71,6 +71,8 @@ type Config struct {
 	// IsReplacedKey, unless nil, reports whether a key that no peer has may open a handoff session. HandleHandoff gets its frames.
 	IsReplacedKey func(key protocol.PublicKey) bool
 	HandleHandoff func(messageType protocol.MessageType, payload []byte) error
+	// ProofReceiver, unless nil, serves the proof sessions.
+	ProofReceiver ProofReceiver
 	// Registerer and Logger may be nil.
 	Registerer prometheus.Registerer
 	Logger     *slog.Logger
@@ -102,6 +104,7 @@ type Transport struct {
 	queuedBytes     atomic.Int64  // The sum over all links.
 	receiveBudget   receiveBudget
 	handoffPermits  framePermits
+	proofMutex      sync.Mutex // Held during an inbound proof session.
 	pacer           *uplink.Pacer
 	deliveries      deliverySampler
 }

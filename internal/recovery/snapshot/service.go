@@ -85,6 +85,9 @@ type Service struct {
 	// attestedHeight is that of the latest own snapshot that a quorum has attested in this run. Only Run uses it.
 	attestedHeight    uint64
 	unattestedWarning atomic.Pointer[string]
+	// epochProofs passes the argument of addEpochProof to Run, which sets verifiedEpochCount.
+	epochProofs        chan []encodedTransition
+	verifiedEpochCount atomic.Uint32
 
 	epochs                       epochChain
 	join                         joinState
@@ -100,7 +103,7 @@ type Service struct {
 // Open returns the service, and creates its directory if absent.
 func Open(config Config) (*Service, error) {
 	directory, head := config.Directory, config.State.GetHead()
-	s := &Service{Config: config, epochs: epochChain{network: protocol.NewNetwork(config.Network.Genesis)}, exchange: exchange{
+	s := &Service{Config: config, epochProofs: make(chan []encodedTransition, 1), epochs: epochChain{network: protocol.NewNetwork(config.Network.Genesis)}, exchange: exchange{
 		requests: fairqueue.New[peerRequest](maxPeerRequestCount),
 		waiters:  map[responseKey]chan protocol.Message{}, offers: map[protocol.MemberIndex]*Offer{},
 	}}
@@ -147,6 +150,8 @@ func (s *Service) Run(ctx context.Context) error {
 				err = s.replaceLostSnapshots(ctx)
 			}
 			s.snapshotError = err
+		case transitions := <-s.epochProofs:
+			s.addEpochProof(transitions)
 		case <-time.After(timeout):
 		}
 		if err = errors.Join(err, s.joinIfBehind(ctx)); errors.Is(err, ErrRestart) {

@@ -64,7 +64,7 @@ func (n *node) confirmArchiveBeforePruning() error {
 // components that handle those would write to the disk.
 func (n *node) runArchiveExchange(exchange func(context.Context)) error {
 	config := n.newTransportConfig()
-	config.Registerer, config.IsReplacedKey, config.HandleHandoff, config.HandleRemoved = prometheus.NewRegistry(), nil, nil, nil
+	config.Registerer, config.IsReplacedKey, config.HandleHandoff, config.HandleRemoved, config.ProofReceiver = prometheus.NewRegistry(), nil, nil, nil, nil
 	config.Handle = func(from protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
 		if messageType.GetRange() != protocol.FirstArchiveMessageType {
 			return nil

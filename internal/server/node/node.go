@@ -170,7 +170,7 @@ func (n *node) openComponents(ctx context.Context) ([]func(context.Context) erro
 		n.runCore, n.runBlockLog, n.runVoteLog, n.runCommits, n.runLiveServer, n.runHistoryServer, n.runHandoff, n.runReplacedHandoff, n.transport.Run, n.runPublications, n.submissions.Run, serveAPI,
 		n.snapshots.Run, n.snapshots.RunServer, n.runClock, n.runDiskMonitor, n.backfill.Run, n.backfill.RunServer, n.runWatermark, n.runEpochsWriter, n.runTokenReplication, n.runSignerReports, n.runAgeReports,
 		n.archive.Run, n.archive.RunServer,
-		n.runMemberProbes,
+		n.runMemberProbes, n.runEpochProofs,
 	}, nil
 }
 
@@ -235,7 +235,7 @@ func (n *node) newTransportConfig() transport.Config {
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
 		NeedsHistory:         func() bool { return n.state.CountGaps() > 0 },
 		AllowsDatagrams:      n.selectDatagramFilter(),
-		OptionalMessageTypes: optionalMessageTypes, IsReplacedKey: n.isReplacedKey, HandleHandoff: n.handleReplacedNodeFrame,
+		OptionalMessageTypes: optionalMessageTypes, IsReplacedKey: n.isReplacedKey, HandleHandoff: n.handleReplacedNodeFrame, ProofReceiver: proofReceiver{n},
 		Dial: n.Hooks.Dial, WrapListener: n.Hooks.WrapListener, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,
 	}
 }

@@ -110,6 +110,30 @@ func TestLedgerContinuesFromASubscribersBackupWithoutTheLostMemos(t *testing.T) 
 	}
 }
 
+func TestLedgerContinuesFromABackupWhoseIdentityKeyTheOthersLack(t *testing.T) {
+	testtier.RequireFull(t)
+	c := startCluster(t, nil)
+	backups, config := c.takeSignerBackups(), c.nodes[testPlainMember].config
+	rotated := protocoltest.GetSeed(testPlainMember, "rotated identity")
+	c.nodes[testPlainMember].stopNode()
+	update := governance.Update{IdentityKey: protocol.NewSigner(rotated).GetPublicKey()}
+	update.AddProofs(c.network.GenesisHash, config.Member, protocol.NewSigner(rotated))
+	config.Keys.Rotated.Identity = [][32]byte{rotated}
+	c.nodes[testPlainMember] = c.startNode(testPlainMember, config)
+	c.waitUntilReady()
+	c.requireUpdate(testPlainMember, update)
+	c.waitForStatus("the rotation", func(status client.StatusReport) bool {
+		return status.Checkpoint.Epoch == 1 && status.State == client.NodeReady
+	})
+	paid := c.payWithMemo(testPlainMember, 2)
+	backups = append(backups, c.takeBackup(testPlainMember))
+	c.nodes[testPlainMember].config.Keys.Identity, c.nodes[testPlainMember].config.Keys.Rotated = rotated, RotatedKeys{} // The old key is destroyed.
+	c.restoreAll(backups)
+	c.requireMemo(c.nodes[2], paid, paid.Memo)
+	c.waitUntilReady()
+	require.Greater(t, *c.payWithMemo(1, 2).Position, *paid.Position)
+}
+
 func (n *testNode) readResponse(t *testing.T, path string) string {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+n.config.APIListenAddress+path, nil)
 	require.NoError(t, err)
