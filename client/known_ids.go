@@ -16,7 +16,10 @@ type IDList struct {
 	Operations []Operation `json:"operations,omitzero" proto:"2" nullable:"false" doc:"With include_operations=true: those of the IDs whose look-up succeeds, without payment and timeline."`
 }
 
-const includeOperationsParameter = "include_operations"
+const (
+	includeOperationsParameter = "include_operations"
+	includeOtherNodesParameter = "include_other_nodes"
+)
 
 func newKnownIDsRequest(ids []string) request {
 	return request{path: "/v1/transfers/known", query: url.Values{"ids": {strings.Join(ids, ",")}}}
@@ -37,4 +40,16 @@ func (c *Client) LookUpKnownIDs(ctx context.Context, ids []string) (IDList, erro
 		return fetchJSON[IDList](ctx, c, newKnownIDsRequest(ids)) // Release 0.3.0 lacks the parameter.
 	}
 	return known, err
+}
+
+// FilterIDsOfAllNodes is FilterKnownIDs, but also keeps the IDs that another node of the member has stored. It keeps all of
+// ids if one of the member's nodes does not respond, or is of release 0.4.0 or earlier.
+func (c *Client) FilterIDsOfAllNodes(ctx context.Context, ids []string) ([]string, error) {
+	request := newKnownIDsRequest(ids)
+	request.query.Set(includeOtherNodesParameter, "true")
+	known, err := fetchJSON[IDList](ctx, c, request)
+	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.Field == includeOtherNodesParameter {
+		return ids, nil
+	}
+	return known.IDs, err
 }

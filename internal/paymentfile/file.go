@@ -63,6 +63,9 @@ type Options struct {
 	RetriesOncePerMessage bool
 	// OmitsEarlierContent keeps the state and the content of earlier operations out of errors.
 	OmitsEarlierContent bool
+	// HasOnlyMessageReport means that the caller reports only a pacs.002, which marks no repeat and has a refused payment as
+	// pending. Send then omits the requests that confirm those.
+	HasOnlyMessageReport bool
 	// RunStep, unless nil, runs each part of the planning of a message, so that other work can run in between.
 	RunStep func(step func() error) error
 	// mayUseSeveralCores is set if the caller has no RunStep, which would budget one core.

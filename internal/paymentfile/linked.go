@@ -100,7 +100,7 @@ func (p *parser) convertLinked(index int, payment *Payment) error {
 	payment.link = link{originalDebtor: original.Debtor, originalID: original.ID, originalPosition: *cmp.Or(original.Position, new(uint64))}
 	payment.link.lacksOriginalID = !isNamedByID(source.Transaction, original)
 	payment.link.mayMeanPendingOriginal = p.getKind() == protocol.KindRecall && payment.link.lacksOriginalID &&
-		findOriginalMessageID(source) == "" && p.hasSecondaryNode()
+		findOriginalMessageID(source) == "" && p.countSecondaryNodes() > 0
 	payment.link.lacksReturnID = p.getKind() == protocol.KindReturn && !iso20022.IsProvided(summary.InstructionID)
 	payment.link.hasEarlierReturn = p.getKind() == protocol.KindReturn && original.ReturnedAmount != ""
 	payment.link.reason, reasonErr = findReason(source)
@@ -227,11 +227,4 @@ func (f *File) hasUnidentifiedLink() bool {
 
 func (f *File) hasMissingOriginal() bool {
 	return slices.ContainsFunc(f.Payments, func(payment Payment) bool { return payment.link.isOriginalMissing })
-}
-
-func (f *File) hasSecondaryNode() bool {
-	return slices.ContainsFunc(f.network.Members, func(member client.Member) bool {
-		node := protocol.Member{Name: member.Name}
-		return member.State == string(protocol.MemberSecondary) && node.GetOwnerName() == f.network.Member
-	})
 }

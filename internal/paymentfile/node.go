@@ -12,6 +12,7 @@ type Node interface {
 	GetAccount(ctx context.Context, member, account string) (client.Account, error)
 	GetTransfer(ctx context.Context, debtor, id string, options client.Options) (client.Operation, error)
 	LookUpKnownIDs(ctx context.Context, ids []string) (client.IDList, error)
+	FilterIDsOfAllNodes(ctx context.Context, ids []string) ([]string, error)
 	ComputeKeyedDigest(ctx context.Context, digest string) (string, error)
 	SearchTransfers(ctx context.Context, query client.SearchQuery) (client.SearchPage, error)
 	FindEqualPayments(ctx context.Context, transfers []client.TransferRequest) ([]client.EqualPayment, error)

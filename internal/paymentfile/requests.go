@@ -90,7 +90,7 @@ func (p *Plan) refusePayment(index int, cause error) {
 		result.setOperation(p.history.payments[index].last)
 		result.appendDetail("it was not sent again: " + defect.Detail)
 	default:
-		result.Status, result.Reason, result.ReasonDetail = StatusRefused, defect.Reason, defect.Detail
+		result.Status, result.Reason, result.ReasonDetail, result.mayHaveAttempt = StatusRefused, defect.Reason, defect.Detail, true
 	}
 }
 

@@ -51,6 +51,8 @@ type Result struct {
 
 	// storedExpiry is that of the attempt which the node stored for this run.
 	storedExpiry time.Time
+	// mayHaveAttempt is set for a refusal that says nothing about the attempts at the member's other nodes.
+	mayHaveAttempt bool
 }
 
 func (f *File) newResult(index int) Result {
@@ -102,6 +104,7 @@ func (r *Result) setResponse(response client.Result) {
 		r.setOperation(response.Operation)
 	case problem != nil && (problem.Code == client.CodeIDConflict || (!problem.IsRetryable && !problem.IsInDoubt && r.Status == StatusUnsent)):
 		r.setOperation(&client.Operation{ID: r.ID, Status: StatusRefused, Reason: cmp.Or(problem.Reason, "NARR"), ReasonDetail: problem.Detail})
+		r.mayHaveAttempt = problem.Code != client.CodeIDConflict
 	case !isStateKnown:
 		if r.Status = StatusUnknown; problem != nil {
 			r.ReasonDetail = problem.Detail
@@ -154,8 +157,10 @@ func (r *Result) getTransactionStatus() iso20022.TransactionStatus {
 		status.Status = ""
 	case StatusUndetermined:
 		status.Reason, status.Detail = "NARR", r.ReasonDetail
-	case StatusRefused:
-		status.Reason, status.Detail = r.Reason, r.ReasonDetail
+	case StatusRefused, StatusUnknown:
+		if r.Reason != "" {
+			status.Reason, status.Detail = r.Reason, r.ReasonDetail
+		}
 	case client.StatusRejected, client.StatusExpired:
 		status.Status, status.Reason, status.Detail = iso20022.StatusRejected, cmp.Or(r.Reason, "AB03"), r.ReasonDetail
 	}

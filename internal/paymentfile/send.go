@@ -72,7 +72,8 @@ func (e ReplanError) Unwrap() error { return e.error }
 // waits for cancellations, the manifest, a retry, and a request that the next one cannot follow. It calls addProgress, possibly
 // concurrently, with each count of payments that it finishes. Results is valid after any error but a ReplanError.
 func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count int)) (err error) {
-	if err = p.bindRows(ctx); err == nil {
+	defer func() { err = cmp.Or(err, p.confirmRefusals(ctx)) }()
+	if err = p.bindRows(ctx, shouldWait); err == nil {
 		p.chunks, err = p.splitIntoChunks()
 	}
 	if err != nil {
@@ -99,9 +100,12 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 }
 
 // bindRows finalizes the manifest. It replaces p by a new plan whenever a concurrent run or a cancellation comes first.
-func (p *Plan) bindRows(ctx context.Context) error {
+func (p *Plan) bindRows(ctx context.Context, shouldWait bool) error {
 	for planCount := 1; ; planCount++ {
 		awaited, err := "a cancellation of its rows", p.waitForCancellations(ctx)
+		if err == nil && shouldWait {
+			awaited, err = "its barrier", p.detectEarlierRun(ctx)
+		}
 		if err == nil {
 			awaited, err = "its manifest", p.submitManifest(ctx)
 		}

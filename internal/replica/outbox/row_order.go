@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -89,6 +90,26 @@ func (m *Machine) FollowOperation(s *Submission, id protocol.OperationID, mayLac
 	if s.refusal == nil && (followed == nil || followed.Kind == protocol.KindCancellation) {
 		s.refusal = fmt.Errorf("after %s: %w", id, ErrUnknownPrecedingID)
 	}
+}
+
+// FindTrailingRepeat returns the ID of the last accepted row in the results of an ordered request, if that row is a repeat, and
+// that of the last pending row that it can overtake, which may be SubmitOptions.After. Otherwise precedingID is zero.
+func (m *Machine) FindTrailingRepeat(results []Result, after protocol.OperationID) (repeatedID, precedingID protocol.OperationID) {
+	for index := len(results) - 1; index >= 0; index-- {
+		switch result := &results[index]; {
+		case result.Err != nil:
+		case result.record == nil || result.record.isTrailingRepeat:
+			repeatedID = cmp.Or(repeatedID, result.Operation.ID)
+		case repeatedID == protocol.OperationID{}:
+			return repeatedID, precedingID
+		default:
+			return repeatedID, result.Operation.ID
+		}
+	}
+	if repeatedID != (protocol.OperationID{}) && m.table.records[protocol.OperationKey{Member: m.config.Self, ID: after}] != nil {
+		precedingID = after
+	}
+	return repeatedID, precedingID
 }
 
 // startRequest releases the first rows of request if they are durable. Otherwise CompleteWrite does.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/semaphore"
@@ -37,11 +38,15 @@ func (s *queryService) encodeKnownIDs(document *bytes.Buffer, request *http.Requ
 	}
 	defer permits.Release(1)
 	query := newQueryParser(request)
-	includesOperations := query.parseBool("include_operations")
+	includesOperations, includesOtherNodes := query.parseBool("include_operations"), query.parseBool("include_other_nodes")
 	if query.err != nil {
 		return nil, query.err
 	}
-	known, states, err := s.findKnownIDs(strings.Split(query.Get("ids"), ","))
+	ids := strings.Split(query.Get("ids"), ",")
+	known, states, err := s.findKnownIDs(ids)
+	if err == nil && includesOtherNodes {
+		known.IDs = s.addIDsOfOtherNodes(request.Context(), ids, known.IDs)
+	}
 	if err == nil && !includesOperations {
 		err = s.checkReleasedLookups(request, true, states...)
 	}
@@ -76,6 +81,21 @@ func (s *queryService) findKnownIDs(ids []string) (known client.IDList, states [
 	return known, states, nil
 }
 
+// addIDsOfOtherNodes returns those of ids, which are valid, that are in knownIDs or that another node of the member may have stored.
+func (s *queryService) addIDsOfOtherNodes(ctx context.Context, ids, knownIDs []string) []string {
+	parsedIDs := make([]protocol.OperationID, len(ids))
+	for index, text := range ids {
+		parsedIDs[index], _ = operationbuilder.ParseID(text)
+	}
+	storedIDs, merged := s.Submissions.FilterIDsOfOtherNodes(ctx, parsedIDs), []string{}
+	for index, text := range ids {
+		if slices.Contains(knownIDs, text) || slices.Contains(storedIDs, parsedIDs[index]) {
+			merged = append(merged, text)
+		}
+	}
+	return merged
+}
+
 // describeKnownStates omits a state whose description fails, so that its own look-up reports the error.
 func (s *queryService) describeKnownStates(ctx context.Context, states []outbox.State, mayReadMemos bool) []client.Operation {
 	operations := make([]client.Operation, 0, len(states))
@@ -98,4 +118,13 @@ func (n *localNode) LookUpKnownIDs(ctx context.Context, ids []string) (client.ID
 	known, states, err := n.findKnownIDs(ids)
 	known.Operations = n.describeKnownStates(ctx, states, true)
 	return known, err
+}
+
+// FilterIDsOfAllNodes is that of client.Client.
+func (n *localNode) FilterIDsOfAllNodes(ctx context.Context, ids []string) ([]string, error) {
+	known, _, err := n.findKnownIDs(ids)
+	if err != nil {
+		return nil, err
+	}
+	return n.addIDsOfOtherNodes(ctx, ids, known.IDs), nil
 }

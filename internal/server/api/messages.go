@@ -58,7 +58,7 @@ func parseMessageOptions(request *http.Request) (paymentfile.Options, error) {
 	query := newQueryParser(request)
 	options := paymentfile.Options{
 		Reference: query.Get("reference"), DebitAccount: query.Get("debit_account"), CreditAccount: query.Get("credit_account"),
-		ExpiresAt:       query.parseTime("expires_at"),
+		ExpiresAt: query.parseTime("expires_at"), HasOnlyMessageReport: true,
 		RetriesRejected: query.parseBool("retry_rejected"), IgnoresSettlementDate: query.parseBool("ignore_settlement_date"),
 		AllowsEqualPayments: query.parseBool("allow_equal_payments"), AllowsEqualPaymentsBefore: query.parseTime("allow_equal_payments_before"),
 		RetriesOncePerMessage: true, OmitsEarlierContent: !getToken(request).HasScope(client.ScopeRead),

@@ -102,6 +102,7 @@ func (s *server) listLedgerRoutes() []route {
 			handle: s.filterKnownIDs, requiredParameter: "ids", response: client.IDList{}, protobufResponse: IDListResponse{}, parameters: []queryParameter{
 				{"ids", huma.TypeString, "Up to 150 IDs, separated by commas."},
 				{"include_operations", huma.TypeBoolean, "Adds the result of each successful look-up."}, omitMemosParameter,
+				{"include_other_nodes", huma.TypeBoolean, "Also keeps the IDs that another node of the member has stored, and all of them unless every such node responds within 2 s."},
 			}},
 		{id: "getReceipt", method: http.MethodGet, path: "/v1/transfers/{debtor}/{id}/receipt", summary: "Get a receipt that verifies offline",
 			handle: s.getReceipt, response: receiptbuilder.Document{}, parameters: append([]queryParameter{

@@ -20,6 +20,7 @@ import (
 var optionalMessageTypes = append([]protocol.MessageType{
 	typeTokens, typeTokenProof, signerhealth.TypeReport, typeAgeReport, backfill.TypeRequest, backfill.TypeResponse, backfill.TypeCertificateRequest, finality.TypeViewRequest, forkchoice.TypeInventory,
 	submission.QuotaMessageType, replica.TypeLagNotice, outboxservice.TypeAnnouncements, outboxservice.TypeConfirmation,
+	outboxservice.TypeIDRequest, outboxservice.TypeOrderNotice, outboxservice.TypeIDResponse,
 	finality.TypeStallNotice, backfill.TypeMemberRequest, backfill.TypeMemberResponse,
 	repair.TypeRequest, repair.TypeShard, catchup.TypeFilteredBlockRequest, catchup.TypeFilteredBlockResponse,
 	subscription.TypeBlock, subscription.TypeBlockNotice, subscription.TypeRequest, subscription.TypeRefusal, subscription.TypeCertificate, subscription.TypeFinalizationNotice,

@@ -13,6 +13,12 @@ import (
 const (
 	TypeAnnouncements = protocol.FirstOutboxMessageType + iota
 	TypeConfirmation
+	// TypeIDRequest asks which of its IDs the recipient may have stored.
+	TypeIDRequest
+	// TypeOrderNotice has the two IDs of a rowLink.
+	TypeOrderNotice
+	// TypeIDResponse responds to either.
+	TypeIDResponse
 )
 
 const maxMessageAnnouncementCount = 1024
@@ -51,6 +57,9 @@ func readAnnouncementMessage(reader *codec.Reader) (message receivedMessage) {
 
 // HandleFrame processes a message of the range protocol.FirstOutboxMessageType from sender, another node of the member.
 func (s *Service) HandleFrame(sender protocol.MemberIndex, messageType protocol.MessageType, payload []byte) error {
+	if messageType >= TypeIDRequest {
+		return s.handleIDMessage(sender, messageType, payload)
+	}
 	message, err := codec.Decode(payload, readAnnouncementMessage)
 	if err != nil {
 		return fmt.Errorf("message type %d: %w", messageType, err)

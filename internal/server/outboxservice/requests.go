@@ -17,6 +17,9 @@ import (
 // the order of operations.
 func (s *Service) Submit(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions) []outbox.Result {
 	results, synced := s.admitOperations(ctx, operations, options, true)
+	if (len(results) > 1 || options.After != protocol.OperationID{}) && len(s.listOtherNodes()) > 0 {
+		s.announceTrailingRepeat(ctx, results, options.After)
+	}
 	return s.finishSubmission(ctx, results, synced, options.WaitTimeout)
 }
 
@@ -30,6 +33,9 @@ func (s *Service) CheckFairShare() (err error) {
 func (s *Service) admitOperations(ctx context.Context, operations []protocol.Operation, options outbox.SubmitOptions, isOrdered bool) ([]outbox.Result, outbox.Signal) {
 	var submission *outbox.Submission
 	refusal := cmp.Or(options.Refusal, s.waitForStoredEpoch(ctx))
+	if refusal == nil && isOrdered && options.After != (protocol.OperationID{}) {
+		refusal = s.checkRowLinks(options.After)
+	}
 	s.runStep(func() {
 		if submission = s.machine.BeginSubmission(operations, refusal); options.MayPredateVersion4 {
 			s.machine.MarkAsVersion3(submission)
@@ -58,16 +64,6 @@ func (s *Service) admitOperations(ctx context.Context, operations []protocol.Ope
 	}
 	endAdmission(options)
 	return submission.Results, synced
-}
-
-// mayLackRowsBefore reports whether the request that had id may have gone to another node of the member, which is unreachable.
-// A row that repeats a final operation has an entry, while that node still holds the rows before it.
-func (s *Service) mayLackRowsBefore(id protocol.OperationID) bool {
-	isUnreachable := func(node protocol.MemberIndex) bool {
-		_, isLive := s.config.Peers.GetRoundTripTime(node)
-		return !isLive
-	}
-	return slices.ContainsFunc(s.listOtherNodes(), isUnreachable) && s.FindTimeline(protocol.OperationKey{Member: s.config.Self, ID: id}) == nil
 }
 
 // SubmitBatch is Submit for a client-signed batch of any member, whose signatures are verified. The

@@ -96,6 +96,9 @@ type Service struct {
 	signing       externalSigning
 	applied       atomic.Pointer[ledger.Summary] // The last commit that the machine has received.
 
+	pendingRequests pendingRequests
+	rowLinks        rowLinks
+
 	// lostOffersTimeMs is the content of lostOffersFileName, or 0.
 	lostOffersTimeMs int64
 	offerCopies      offerCopies

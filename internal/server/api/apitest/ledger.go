@@ -59,7 +59,7 @@ func NewLedgerAt(t testing.TB, nodeCount int, startTime time.Time) *Ledger {
 	return newLedger(t, nodeCount, startTime, protocoltest.NewFixture(memberCount, memberCount, memberCount))
 }
 
-// NewLedgerWithSecondary starts two nodes of member 0, which share only the ledger.
+// NewLedgerWithSecondary starts two nodes of member 0, which share the ledger, and the requests between their outboxes.
 func NewLedgerWithSecondary(t testing.TB) *Ledger { return NewLedgerWithSecondaryAt(t, time.Now()) }
 
 // NewLedgerWithSecondaryAt is NewLedgerWithSecondary with a genesis at startTime.
@@ -74,6 +74,8 @@ func NewLedgerWithSecondaryFrom(t testing.TB, startTime time.Time, fixture *prot
 		protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), protocoltest.GetSigner(0, "secondary consensus").GetPublicKey())))
 	l := newLedger(t, 1, startTime, fixture)
 	l.Nodes = append(l.Nodes, l.startNode(0))
+	l.Nodes[0].otherNode.Store(l.Nodes[1])
+	l.Nodes[1].otherNode.Store(l.Nodes[0])
 	l.registerCleanup() // It must precede the cleanups of that node.
 	return l
 }
@@ -108,11 +110,6 @@ func (l *Ledger) checkError(err error) {
 func (l *Ledger) ReadBlock(hash protocol.Hash) (*protocol.Block, error) {
 	block, _ := l.blocks.Load(hash)
 	return block.(*protocol.Block), nil
-}
-
-// GetRoundTripTime implements protocol.PeerView.
-func (l *Ledger) GetRoundTripTime(protocol.MemberIndex) (time.Duration, bool) {
-	return time.Millisecond, true
 }
 
 func (l *Ledger) receiveBatches(envelope protocol.Envelope) {

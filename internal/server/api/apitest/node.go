@@ -74,6 +74,9 @@ type Node struct {
 	// stop is nil while the node is stopped. The mutex of the Ledger guards it.
 	stop     func()
 	backfill atomic.Pointer[backfill.Service]
+	// otherNode is the other one of a primary and its secondary, or nil.
+	otherNode     atomic.Pointer[Node]
+	runningOutbox atomic.Pointer[outboxservice.Service]
 }
 
 func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
@@ -112,6 +115,7 @@ func (l *Ledger) runNode(node *Node) {
 	var group sync.WaitGroup
 	store := node.store
 	node.stop = sync.OnceFunc(func() {
+		node.runningOutbox.Store(nil)
 		cancel()
 		group.Wait()
 		l.checkError(store.Close())
@@ -119,12 +123,14 @@ func (l *Ledger) runNode(node *Node) {
 	l.t.Cleanup(node.stop)
 	node.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
-			Network: l.network, Self: member, PaymentSigner: paymentSigner, IdentitySigner: identitySigner, Keyring: keyring, Peers: l, Registerer: registry,
+			Network: l.network, Self: member, PaymentSigner: paymentSigner, IdentitySigner: identitySigner, Keyring: keyring, Peers: node, Registerer: registry,
 			GetTime: time.Now, IsReady: func() bool { return node.status.Load().State == client.NodeReady }, TrustsDatedIDs: node.TrustsDatedIDs,
 		},
-		Directory: outboxDirectory, FS: node.outboxFS, IsInitialized: true, Store: node.store, Send: l.receiveBatches, Logger: logger,
+		Directory: outboxDirectory, FS: node.outboxFS, IsInitialized: true, Store: node.store, Logger: logger,
+		Send: func(envelope protocol.Envelope) { l.sendEnvelope(node, envelope) }, ListOtherNodes: node.listOtherNodes,
 	})
 	l.checkError(err)
+	node.runningOutbox.Store(node.submissions)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	l.checkError(err)
 	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
