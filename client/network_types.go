@@ -4,17 +4,18 @@ import "time"
 
 // Network is what a client needs to name members and currencies and to sign.
 type Network struct {
-	Name              string     `json:"name"`
-	GenesisHash       string     `json:"genesis_hash"`
-	FirstGenesisHash  string     `json:"first_genesis_hash,omitzero" doc:"That of the oldest preceding ledger, if this one is a successor. The IDs of payment files derive from it."`
-	Member            string     `json:"member" doc:"The member that runs this node."`
-	Members           []Member   `json:"members" nullable:"false"`
-	Currencies        []Currency `json:"currencies" nullable:"false"`
-	ProtocolVersion   uint32     `json:"protocol_version" doc:"The version that the ledger runs."`
-	DefaultLifetimeMs int64      `json:"default_lifetime_ms"`
-	MaxLifetimeMs     int64      `json:"max_lifetime_ms"`
-	DuplicateWindowMs int64      `json:"duplicate_window_ms"`
-	Reference         Checkpoint `json:"reference" doc:"The latest checkpoint. A signed batch cites its block and slot."`
+	Name                string     `json:"name"`
+	GenesisHash         string     `json:"genesis_hash"`
+	FirstGenesisHash    string     `json:"first_genesis_hash,omitzero" doc:"That of the oldest preceding ledger, if this one is a successor. The IDs of payment files derive from it."`
+	Member              string     `json:"member" doc:"The member that runs this node."`
+	Members             []Member   `json:"members" nullable:"false"`
+	Currencies          []Currency `json:"currencies" nullable:"false"`
+	ProtocolVersion     uint32     `json:"protocol_version" doc:"The version that the ledger runs."`
+	NodeProtocolVersion uint32     `json:"node_protocol_version,omitzero" doc:"The highest version that this node's build implements. Release 0.4.0 omits it."`
+	DefaultLifetimeMs   int64      `json:"default_lifetime_ms"`
+	MaxLifetimeMs       int64      `json:"max_lifetime_ms"`
+	DuplicateWindowMs   int64      `json:"duplicate_window_ms"`
+	Reference           Checkpoint `json:"reference" doc:"The latest checkpoint. A signed batch cites its block and slot."`
 }
 
 // Member is one institution, or a secondary node named MEMBER/NUMBER, which has no accounts. Keys are hexadecimal.

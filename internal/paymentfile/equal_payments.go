@@ -78,11 +78,7 @@ func (p *Plan) checkEqualPayments(ctx context.Context) error {
 		return fmt.Errorf("the search for equal payments failed: %w", err)
 	}
 	for _, payment := range payments {
-		description := payment.String()
-		if options.OmitsEarlierContent {
-			description = "equals payment " + cmp.Or(payment.RetriedID, payment.ID)
-		}
-		p.addEqualPayment(payment.Index, "it "+description)
+		p.addEqualPayment(payment.Index, p.describeEqualPayment(payment))
 	}
 	if len(payments) > 0 {
 		p.invalid.equalPaymentFlags = formatAllowingFlags(payments, options)
@@ -91,6 +87,13 @@ func (p *Plan) checkEqualPayments(ctx context.Context) error {
 		return nil
 	}
 	return p.checkMixedOrigins()
+}
+
+func (p *Plan) describeEqualPayment(payment client.EqualPayment) string {
+	if p.file.options.OmitsEarlierContent {
+		return "it equals payment " + cmp.Or(payment.RetriedID, payment.ID)
+	}
+	return "it " + payment.String()
 }
 
 // formatAllowingFlags returns the flag that allows payments and no later ones, and then the flag without that bound.

@@ -36,6 +36,8 @@ type Plan struct {
 	isMemberRemoved bool
 	// manifest must be final before a payment is sent, unless it is nil.
 	manifest *manifest
+	// evidence has what the searches for equal payments have found.
+	evidence repeatEvidence
 	// sentAt is the time at which Send began to submit payments.
 	sentAt time.Time
 	// chunks has the requests of Send.

@@ -5,11 +5,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
@@ -22,7 +26,7 @@ const maxSearchCount = 5
 
 // computeStatedOrigin returns the DuplicateCheck.Origin of the rows of f that state their ID.
 func (f *File) computeStatedOrigin() string {
-	if !f.hasFingerprints() || len(f.derivedIndexes) == len(f.Payments) {
+	if !f.hasFingerprints() || len(f.derivedIndexes) == len(f.Payments) || f.isAtRelease040() {
 		return ""
 	}
 	formatDigest := func(fields ...string) string {
@@ -38,9 +42,31 @@ func (f *File) computeStatedOrigin() string {
 	return operationbuilder.StatedOriginPrefix + referenceDigest + ":" + idsDigest
 }
 
+// repeatEvidence accumulates over the searches of one run, so that a file which is paid meanwhile does not pass row by row.
+type repeatEvidence struct {
+	// payments are the separable payments and unpaid attempts, by the index of the row that equals them.
+	payments map[int]client.EqualPayment
+	// unsentCount is the number of rows in the first search.
+	unsentCount int
+}
+
+// addPayments reports whether the evidence, with payments from a search for unsentCount rows, shows a repeated file.
+func (e *repeatEvidence) addPayments(payments []client.EqualPayment, unsentCount int) bool {
+	if e.payments == nil {
+		e.payments, e.unsentCount = map[int]client.EqualPayment{}, unsentCount
+	}
+	for _, payment := range payments {
+		e.payments[payment.Index] = payment
+	}
+	return repeatsFile(slices.Collect(maps.Values(e.payments)), e.unsentCount)
+}
+
 // findRepeatedPayments returns the payments that the rows at indexes would repeat, in the order of the rows.
 func (p *Plan) findRepeatedPayments(ctx context.Context, indexes []int) ([]client.EqualPayment, error) {
 	var repeated, separable, unpaid []client.EqualPayment
+	if payments, err := p.findRepeatedPaymentsAtRelease040(ctx, indexes); len(payments) > 0 || err != nil {
+		return payments, err
+	}
 	var indexesByID map[string]int
 	unsentCount := len(indexes)
 	for searchCount := 1; len(indexes) > 0; searchCount++ {
@@ -66,11 +92,70 @@ func (p *Plan) findRepeatedPayments(ctx context.Context, indexes []int) ([]clien
 			}
 		}
 	}
-	if repeatsFile(slices.Concat(separable, unpaid), unsentCount) { // The earlier file can have been paid in part.
+	if p.evidence.addPayments(slices.Concat(separable, unpaid), unsentCount) { // The earlier file can have been paid in part.
 		repeated = append(repeated, separable...)
 	}
 	slices.SortFunc(repeated, func(left, right client.EqualPayment) int { return cmp.Compare(left.Index, right.Index) })
 	return repeated, nil
+}
+
+// isAtRelease040 reports whether the node would store any origin as that of a derived ID, which refuses every equal row for days.
+func (f *File) isAtRelease040() bool { return f.network.NodeProtocolVersion < protocol.Version5 }
+
+// findRepeatedPaymentsAtRelease040 compares the rows at indexes that state their ID with other such rows, which that release does
+// only for a derived origin. It reports no reference or MsgId, so one equal payment suffices if the file has either.
+func (p *Plan) findRepeatedPaymentsAtRelease040(ctx context.Context, indexes []int) ([]client.EqualPayment, error) {
+	if !p.file.isAtRelease040() {
+		return nil, nil
+	}
+	stated := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return p.file.Payments[index].ordinal > 0 })
+	setOrigins := func(origin string) {
+		for _, index := range stated {
+			p.requests[index].DuplicateCheck.Origin = origin
+		}
+	}
+	setOrigins(uuid.NewString())
+	defer setOrigins("")
+	payments, err := p.findEqualPayments(ctx, stated)
+	indexesByID := p.history.indexLastAttempts()
+	payments = slices.DeleteFunc(payments, func(payment client.EqualPayment) bool {
+		_, isOwn := indexesByID[payment.ID]
+		return isOwn || !payment.HasOrigin
+	})
+	if !p.file.hasReference() && p.file.Message == nil && !repeatsFile(payments, len(indexes)) {
+		return nil, err
+	}
+	return payments, err
+}
+
+// recheckRefusedRows judges the rows that the node has refused for a payment which became final after the plan's search.
+// It reports whether those are separate payments, and can be sent now.
+func (p *Plan) recheckRefusedRows(ctx context.Context) bool {
+	var refused, indexes []int
+	for index := range p.Results {
+		result := &p.Results[index]
+		if isRefused := result.Status == StatusRefused && result.refusalCode == client.CodeEqualPayment; isRefused {
+			refused, indexes = append(refused, index), append(indexes, index)
+		} else if result.Status == StatusUnsent {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(refused) == 0 || p.history.statedOrigin == "" {
+		return false
+	}
+	payments, err := p.findRepeatedPayments(ctx, indexes)
+	if err != nil {
+		return false
+	}
+	for _, index := range refused { // The node also refuses the rows that follow an equal one.
+		p.Results[index].setOperation(&client.Operation{ID: p.Results[index].ID, Status: StatusUnsent})
+	}
+	for _, payment := range payments {
+		if result := &p.Results[payment.Index]; result.refusalCode == client.CodeEqualPayment {
+			result.Status, result.Reason, result.ReasonDetail = StatusRefused, "AM05", p.describeEqualPayment(payment)
+		}
+	}
+	return len(payments) == 0
 }
 
 // repeatsFile reports whether payments, which equal some of unsentCount rows, are more than a coincidence: they are

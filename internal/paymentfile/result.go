@@ -53,6 +53,8 @@ type Result struct {
 	storedExpiry time.Time
 	// mayHaveAttempt is set for a refusal that says nothing about the attempts at the member's other nodes.
 	mayHaveAttempt bool
+	// refusalCode is the Problem.Code of the node's refusal.
+	refusalCode string
 }
 
 func (f *File) newResult(index int) Result {
@@ -104,7 +106,7 @@ func (r *Result) setResponse(response client.Result) {
 		r.setOperation(response.Operation)
 	case problem != nil && (problem.Code == client.CodeIDConflict || (!problem.IsRetryable && !problem.IsInDoubt && r.Status == StatusUnsent)):
 		r.setOperation(&client.Operation{ID: r.ID, Status: StatusRefused, Reason: cmp.Or(problem.Reason, "NARR"), ReasonDetail: problem.Detail})
-		r.mayHaveAttempt = problem.Code != client.CodeIDConflict
+		r.mayHaveAttempt, r.refusalCode = problem.Code != client.CodeIDConflict, problem.Code
 	case !isStateKnown:
 		if r.Status = StatusUnknown; problem != nil {
 			r.ReasonDetail = problem.Detail

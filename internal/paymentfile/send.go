@@ -26,6 +26,8 @@ const (
 	maxWaitingChunkCount = client.MaxBulkTransferCount / maxChunkLength
 	// maxPlanCount bounds the plans of one run whose manifest loses against those of concurrent runs.
 	maxPlanCount = 8
+	// maxRecheckCount bounds the concurrent files whose equal row one run can follow.
+	maxRecheckCount = 64
 )
 
 // chunk is the payments of one request.
@@ -84,6 +86,11 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	retries := p.listOpenRetries()
 	p.sentAt = time.Now()
 	err = p.sendChunks(ctx, shouldWait || len(retries) > 0, addProgress)
+	for checkCount := 0; checkCount < maxRecheckCount && client.HasCode(err, client.CodeEqualPayment) && p.recheckRefusedRows(ctx); checkCount++ {
+		if p.chunks, err = p.splitIntoChunks(); err == nil {
+			err = p.sendChunks(ctx, shouldWait || len(retries) > 0, func(int) {})
+		}
+	}
 	for _, result := range retries {
 		if isInTransit(result.Status) {
 			result.setOperation(&client.Operation{ID: result.ID, Status: StatusUnknown})

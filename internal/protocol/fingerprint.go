@@ -18,6 +18,12 @@ func GetReturnDigest(originalPosition uint64) (digest FingerprintDigest) {
 // Origin identifies the source of a payment: a hash of a file's reference or of a return's ID. It is zero for a stated ID.
 type Origin [6]byte
 
+// DerivedOriginBit is set in the first byte of the Origin of a transfer exactly if its ID was derived from a reference. Only nodes read it.
+const DerivedOriginBit = 1
+
+// IsDerived reports whether o has DerivedOriginBit.
+func (o Origin) IsDerived() bool { return o[0]&DerivedOriginBit != 0 }
+
 // Fingerprint lets the ledger reject a payment whose content another Origin has paid under another ID.
 type Fingerprint struct {
 	Digest        FingerprintDigest

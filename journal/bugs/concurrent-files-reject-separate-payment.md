@@ -6,6 +6,18 @@
 
 **Cause.** Each such file now has [its own origin](file-with-new-ids-pays-twice.md), and execution compares single rows.
 
-**Open.** It is the cost of refusing a concurrent export with new IDs, and the reference states it. Execution cannot tell the two cases apart, since it does not see the file.
+**Fix.** Execution does not see the file, so the node keeps the two rows from racing. While an equal row of another file with stated IDs is pending, or has become final since the check, it refuses the row with 429, and the rows after it.
+The repeat then meets a final payment, and gets `equal_payment`. The command searches again, adds what it finds to the evidence of its first search, and continues if the payment is separate. The result is that of running the files in turn.
 
-**Test.** `TestKnownIssuesOfRealProcessesStillShow/concurrent-files-reject-separate-payment` shows what is open.
+| Option | Why not |
+|---|---|
+| Retry an `AM05` automatically | The row would pay under another ID and out of order, after a rejection event. |
+| Put the file's content into the digest | Rows would no longer be comparable with those of files without IDs. |
+| Refuse with 503, or a retryable 409 | Both were tried. 503 leaves the rows in doubt and moves the client to a node that lacks the equal row. The Go client did not repeat a 409. |
+| Build the whole plan again | With `--retry-rejected` it would retry what this run has just had rejected. |
+
+**Limit.** Two files that go to different nodes of the member at the same moment still race, and the later row gets `AM05`. It passes with `--retry-rejected`.
+
+**Cost.** Files with an equal row wait for each other's finality. `POST /v1/iso20022` gets 429 instead of a later `AM05`. The outbox counts the digests of its pending rows that state an ID.
+
+**Test.** `TestFileWaitsForTheEqualRowOfAPendingFileAndIsCheckedAgain`. `TestExportIsNotPaidWhileTheFirstOneIsPending` now uses two nodes, to reach execution's check.

@@ -7,6 +7,10 @@ The node of 0.4.0 also refuses the `--allow-equal-payments-before` that the refu
 
 **Cause.** That node hashes the origin `stated-ids:...` as a derived one, and the entry keeps it.
 
-**Open.** Nothing pays twice, and `--allow-equal-payments` passes. The upgrade guide says to upgrade the nodes first. Omitting the origin at such a node would let an export with new IDs pay twice there.
+**Fix.** A node states `node_protocol_version` in `GET /v1/network`. At one that does not, the command sends stated IDs without an origin, as 0.4.0 does.
+That alone would let an export with new IDs pay twice there. So the command first searches under a throwaway derived origin, for which that node compares every row, and judges the result itself.
 
-**Test.** `TestKnownIssuesOfRealProcessesStillShow/old-node-refuses-separate-payment` shows what is open.
+**Cost.** Such a node names no reference or `MsgId`, so one equal payment refuses a file that has either. It does not compare two exports that are in transit at once.
+A run that fails over from a new node to an old one still sends the origin.
+
+**Test.** `TestNodeOfRelease040GetsNoOriginForStatedIDs`.

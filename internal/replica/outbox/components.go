@@ -30,6 +30,7 @@ type recordTable struct {
 	records          map[protocol.OperationKey]*record
 	memberCounts     [protocol.MaxMemberCount]int32 // The number of records of each member.
 	returnCounts     [protocol.MaxMemberCount]int32 // The returns among memberCounts.
+	statedRows       statedRowCounts
 	governanceCounts [protocol.MaxMemberCount]int32 // The governance actions among memberCounts.
 	minExpiryMs      int64                          // No record has an earlier check time.
 	backlog          backlog                        // The records that wait for the network.

@@ -84,6 +84,7 @@ func (t *recordTable) addRecord(added *record) *record {
 	t.selectBacklog(added).addRecord(added)
 	t.segmentCounts[added.firstSegment]++
 	t.memberCounts[key.Member]++
+	t.countStatedRow(added.operation, 1)
 	switch added.operation.Kind {
 	case protocol.KindGovernance:
 		t.governanceCounts[key.Member]++
@@ -102,6 +103,7 @@ func (t *recordTable) uncountRecord(counted *record) {
 		delete(t.segmentCounts, counted.firstSegment)
 	}
 	t.memberCounts[operation.Member]--
+	t.countStatedRow(operation, -1)
 	switch operation.Kind {
 	case protocol.KindGovernance:
 		t.governanceCounts[operation.Member]--
@@ -200,7 +202,7 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	m.metrics.setBacklog(&m.table.backlog, &m.table.blocked)
 	m.ids.tentative = tentativeIndex{} // Releases the committed diffs.
 	if invariant.IsEnabled() && len(m.table.records) == 0 {
-		totals := [...]int{m.table.backlog.count, m.table.backlog.sizeBytes, m.table.blocked.count, m.table.blocked.sizeBytes, len(m.sequencer.sequences), len(m.table.segmentCounts)}
+		totals := [...]int{m.table.backlog.count, m.table.backlog.sizeBytes, m.table.blocked.count, m.table.blocked.sizeBytes, len(m.sequencer.sequences), len(m.table.segmentCounts), len(m.table.statedRows)}
 		hasRequest := slices.ContainsFunc(m.sequencer.orderedRequests, func(request *orderedRequest) bool { return request.group.isDurable() })
 		if totals != [len(totals)]int{} || hasRequest {
 			invariant.ReportViolation("an outbox without records has the totals %v and %d ordered requests", totals, len(m.sequencer.orderedRequests))

@@ -220,7 +220,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), checkSettleBy(operation, times.finalMs),
 		m.checkAttemptExpiry(operation.ExpiresAtMs, times), m.ids.checkOwnIDTime(operation.ID, times))
 	if err == nil && !operation.Kind.RevokesToken() {
-		err = cmp.Or(m.limiter.checkCapacity(1, attempt.sizeBytes), m.limiter.checkEntryQuota(operation))
+		err = cmp.Or(m.limiter.checkCapacity(1, attempt.sizeBytes), m.limiter.checkEntryQuota(operation), m.table.checkEqualRows(operation))
 	}
 	if err == nil {
 		err = m.authorizeRow(s)

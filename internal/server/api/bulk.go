@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -106,12 +107,15 @@ func (s *submissionService) submitBulk(request *http.Request, bulk *bulkRequest)
 	return results
 }
 
-// findPostponement returns the first item error that isRetryable. The repeat of the request could otherwise find that
+// findPostponement returns the first item error that isRetryable, or is a separablePaymentError. The repeat of the request could otherwise find that
 // item's funds spent by a later one.
 func (b *bulkRequest) findPostponement(isRetryable func(error) bool) (postponement outbox.Postponement) {
 	for _, err := range b.itemErrors {
 		if err == nil {
 			postponement.Index++
+		} else if errors.As(err, new(separablePaymentError)) {
+			postponement.Err = newEqualPaymentProblem("the transfer must follow one that was refused: %v", err)
+			break
 		} else if isRetryable(err) {
 			postponement.Err = err
 			break

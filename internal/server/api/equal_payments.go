@@ -23,6 +23,11 @@ func (s *queryService) newDuplicateCheck() *duplicatecheck.Check {
 	return duplicatecheck.NewCheck(duplicatecheck.Index{Self: s.Self, Keyring: s.Keyring}, s.Network, s.Store, s.PredecessorIDs)
 }
 
+// separablePaymentError refuses a row that its file's command may send again at once, as a separate payment.
+type separablePaymentError struct{ error }
+
+func (e separablePaymentError) Unwrap() error { return e.error }
+
 // transferBuilder builds the transfers of one request, whose duplicate checks share a checkpoint.
 type transferBuilder struct {
 	service *submissionService
@@ -52,6 +57,9 @@ func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, opti
 	payment, err := b.checkTransfer(&operation, options)
 	if payment != nil && !payment.IsUnpaid {
 		err = newEqualPaymentProblem("the transfer %s; if it is a new payment, allow equal payments", b.service.describeEqualPayment(payment))
+		if payment.MayBeSeparate {
+			err = separablePaymentError{err}
+		}
 	}
 	return b.service.sealMemo(operation, b.service.refuseUnlessRepeat(&operation, err))
 }

@@ -113,14 +113,15 @@ func (s *queryService) describeNetwork() (client.Network, error) {
 	}
 	head := s.Store.GetHead()
 	network := client.Network{
-		Name:              s.Network.Name,
-		GenesisHash:       s.Network.GenesisHash.String(),
-		Member:            s.getMemberName(s.Self),
-		ProtocolVersion:   head.Configuration.ProtocolVersion,
-		DefaultLifetimeMs: head.Configuration.Parameters.DefaultLifetimeMs,
-		MaxLifetimeMs:     s.Network.Timing.MaxLifetimeMs,
-		DuplicateWindowMs: s.Network.Timing.DuplicateWindowMs,
-		Reference:         s.describeCheckpoint(head, isCurrent),
+		Name:                s.Network.Name,
+		GenesisHash:         s.Network.GenesisHash.String(),
+		Member:              s.getMemberName(s.Self),
+		ProtocolVersion:     head.Configuration.ProtocolVersion,
+		NodeProtocolVersion: protocol.LatestVersion,
+		DefaultLifetimeMs:   head.Configuration.Parameters.DefaultLifetimeMs,
+		MaxLifetimeMs:       s.Network.Timing.MaxLifetimeMs,
+		DuplicateWindowMs:   s.Network.Timing.DuplicateWindowMs,
+		Reference:           s.describeCheckpoint(head, isCurrent),
 	}
 	if predecessors := s.Network.Predecessors; len(predecessors) > 0 {
 		network.FirstGenesisHash = predecessors[0].GenesisHash.String()

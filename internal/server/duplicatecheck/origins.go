@@ -11,14 +11,14 @@ import (
 // Execution compares origins only for equality. The node gives their bytes a structure, which stored entries fix forever.
 const (
 	// derivedOriginBit is set in the first byte exactly if the ID was derived from a reference.
-	derivedOriginBit = 1
+	derivedOriginBit = protocol.DerivedOriginBit
 	// Otherwise referenceOriginBit is set if the first referenceHashSizeBytes bytes identify the reference of a file
 	// with stated IDs. The remaining bytes identify its IDs.
 	referenceOriginBit     = 2
 	referenceHashSizeBytes = 3
 )
 
-func isDerivedOrigin(origin protocol.Origin) bool { return origin[0]&derivedOriginBit != 0 }
+func isDerivedOrigin(origin protocol.Origin) bool { return origin.IsDerived() }
 
 // hasReference reports whether the origin of a stated ID has a reference.
 func hasReference(origin protocol.Origin) bool { return origin[0]&referenceOriginBit != 0 }

@@ -79,10 +79,12 @@ func TestExportIsNotPaidIfTheFirstOneBecomesFinalAfterItsCheck(t *testing.T) {
 
 func TestExportIsNotPaidWhileTheFirstOneIsPending(t *testing.T) {
 	t.Parallel()
-	ledger := startLedger(t, 1)
+	ledger := connectLedger(t, apitest.NewLedgerWithSecondary(t))
 	runFile(t, newExportCommand(t, "1 2")+" --no-wait")
-	send := newExportCommand(t, "1 2")
+	first := ledger.DelayBatches(2)
+	send := newExportCommand(t, "1 2") + " --api-url " + ledger.Nodes[1].URL
 	runFile(t, send+" --no-wait")
+	ledger.CommitDelayedBatches(first)
 	ledger.StartFinalizingWithHeartbeat()
 	require.Equal(t, "rejected/AM05 rejected/AM05", formatStatuses(runFile(t, send)))
 	expectError(t, send+" --retry-rejected", "it equals payment")
