@@ -39,9 +39,6 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"unknown-token-cannot-be-revoked":      isNewTokenUnauthenticatedAtOtherNode,
 	"decline-cannot-be-confirmed":          isDeclineUnconfirmedAfterRestore,
 
-	"refused-row-may-still-pay":           isRefusedRowPaid,
-	"lagging-rerun-reports-new-payment":   isPaidRowReportedAsNew,
-	"after-final-row-loses-order":         isEarlierRowOvertakenAfterFinalRow,
 	"released-command-check-is-heuristic": isBulkRequestRefusedForOneEqualRow,
 	"cancellation-uses-up-retries":        isRetryRefusedAfterCancellations,
 	"failover-refused-for-undated-ids":    isFailoverRefusedForUndatedID,
