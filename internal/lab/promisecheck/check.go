@@ -9,6 +9,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
@@ -66,7 +67,7 @@ type checker struct {
 	memberIndexes map[string]int // Of the honest members.
 	// checkpointsByNode are in order of arrival, like record.checkpoints after newChecker.
 	checkpointsByNode [][]checkpointReport
-	// version4Position is that of the first entry that only protocol version 4 can have, or the size of the ledger.
+	// version4Position is that of the first entry that protocol version 4 or a later one executed, or the size of the ledger.
 	version4Position int64
 	fences           []*entry
 	keyRevocations   map[string]*entry // By the name of the member whose payment key is revoked.
@@ -88,12 +89,9 @@ func newChecker(r *record) *checker {
 		c.checkpointsByNode[item.node] = append(c.checkpointsByNode[item.node], item)
 	}
 	c.indexRevocations()
-	c.version4Position = int64(len(r.ledger))
+	c.version4Position = r.findVersion4Position()
 	for index := range r.ledger {
 		item := &r.ledger[index]
-		if item.status == client.StatusExpired || item.getKind() == kindCancellation || item.getKind() == kindFence {
-			c.version4Position = min(c.version4Position, int64(index))
-		}
 		if item.isExpiryMarker {
 			c.markersByID[item.getMarkedID()] = append(c.markersByID[item.getMarkedID()], item)
 		} else if c.isHonestDebtor(item.content) && c.entriesByID[item.id] == nil {
@@ -105,6 +103,23 @@ func newChecker(r *record) *checker {
 		c.responsesByID[item.request.id] = append(c.responsesByID[item.request.id], item)
 	}
 	return c
+}
+
+// findVersion4Position returns the end of the chain block that activated protocol version 4. The ledger rejects every action
+// for that proposal after the one that enacts it.
+func (r *record) findVersion4Position() int64 {
+	if r.initialVersion >= protocol.Version4 {
+		return 0
+	}
+	for index, action := range slices.Backward(r.ledger) {
+		if action.status == client.StatusFinal && strings.Contains(action.encoding, `"protocol_version":4`) {
+			for index < len(r.ledger) && r.ledger[index].executedAtMs == action.executedAtMs {
+				index++
+			}
+			return int64(index)
+		}
+	}
+	return int64(len(r.ledger))
 }
 
 // findOutcome returns the entry of id, or else its expiry marker, or nil.

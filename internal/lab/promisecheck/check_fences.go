@@ -2,10 +2,12 @@ package promisecheck
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // indexRevocations sets c.fences and c.keyRevocations.
@@ -25,11 +27,11 @@ func (c *checker) indexRevocations() {
 	}
 }
 
-// mayHaveFence reports whether the member of token has a fence from the start of that token's revocation up to endPosition,
-// exclusive. A ledger page does not show which token a fence ends.
+// mayHaveFence reports whether token has a fence from the start of its revocation up to endPosition, exclusive.
 func (c *checker) mayHaveFence(token tokenReport, endPosition int64) bool {
+	nameHash := protocol.NewCredential(token.name, 0).NameHash
 	return slices.ContainsFunc(c.fences, func(fence *entry) bool {
-		return fence.getDebtor() == c.getMemberName(token.creatorNode) && fence.position < endPosition &&
+		return fence.getDebtor() == c.getMemberName(token.creatorNode) && fence.position < endPosition && strings.Contains(fence.encoding, string(nameHash[:])) &&
 			fence.executedAtMs >= token.revocationSentAt.Add(-clockError).UnixMilli()
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // The positions of the two rejected transfers in newFenceRecord.
@@ -30,8 +31,9 @@ func newFenceRecord() *record {
 		}
 		r.ledger = append(r.ledger, entry{state: item})
 	}
+	r.initialVersion, r.ledger[1].encoding = protocol.Version4, string(protocol.NewCredential("payroll", 1).AppendTo(nil))
 	r.responses[0].secret = "secret"
-	r.tokens = []tokenReport{{secret: "secret", revocationSentAt: getTime(4), revocation: newOrigin(0, 11), revokedSize: fencedPosition}}
+	r.tokens = []tokenReport{{name: "payroll", secret: "secret", revocationSentAt: getTime(4), revocation: newOrigin(0, 11), revokedSize: fencedPosition}}
 	r.checkpoints = []checkpointReport{{newOrigin(0, 1), client.Checkpoint{LedgerSize: 1, Time: getTime(0), IsCurrent: true}}}
 	return r
 }
@@ -40,9 +42,10 @@ func TestPaymentAfterItsFenceOrCutoffIsAViolation(t *testing.T) {
 	tokens := promises[slices.IndexFunc(promises, func(item promise) bool { return item.name == "tokens" })]
 	require.Zero(t, newChecker(newFenceRecord()).runCheck(tokens).ViolationCount)
 	requireViolations(t, tokens, newFenceRecord, map[string]func(*record){
-		"paid after the fence":  func(r *record) { r.ledger[fencedPosition].status = client.StatusFinal },
-		"paid after the cutoff": func(r *record) { r.ledger[cutOffPosition].status = client.StatusReserved },
-		"no fence":              func(r *record) { r.ledger[1].details = unique.Make(details{kind: kindPolicy}) },
+		"paid after the fence":   func(r *record) { r.ledger[fencedPosition].status = client.StatusFinal },
+		"paid after the cutoff":  func(r *record) { r.ledger[cutOffPosition].status = client.StatusReserved },
+		"fence of another token": func(r *record) { r.tokens[0].name = "treasury" },
+		"no fence":               func(r *record) { r.ledger[1].details = unique.Make(details{kind: kindPolicy}) },
 	})
 }
 

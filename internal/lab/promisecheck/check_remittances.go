@@ -91,7 +91,7 @@ func (c *checker) checkDeadline(transfer *entry, stalls []interval) {
 			lastOpenMs = c.ledger[index-1].executedAtMs
 		}
 	}
-	isVersion4 := c.version4Position < int64(len(c.ledger))
+	isVersion4 := c.version4Position <= decision.position
 	for _, stall := range stalls {
 		lastAnchorMs := stall.start.UnixMilli()
 		if isVersion4 { // The anchor must be after the deadline, and the stall's last checkpoint may not have reached the producers.

@@ -126,7 +126,7 @@ func (c *checker) checkIDs() {
 					return other.request != item.request && other.request.getKind() != kindCancellation
 				}),
 					item.origin, "ID %s has a conflict, but was sent with one content only: %s", item.request.id, item.problem.Detail)
-			case !item.isLookup && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded) && !c.isBeforeProvenEpoch(item) && !isUndecodedBulkRequest(item):
+			case !item.isLookup && item.hasCode(client.CodeStalled, client.CodeSyncing, client.CodeOverloaded) && !c.isBeforeProvenEpoch(item) && !c.isUndecodedBulkRequest(item):
 				c.assertTrue(!slices.ContainsFunc(responses, func(earlier *response) bool {
 					return earlier.state.hasFinalPosition() && earlier.state.content == item.request && c.isRememberedBy(earlier.origin, item.origin)
 				}), item.origin, "a repeat of the final transfer %s was refused: %s", item.request.id, item.problem.Detail)

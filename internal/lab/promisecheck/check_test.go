@@ -222,7 +222,7 @@ var plantedFaults = map[string]map[string]func(*record){
 		"another ID":   func(r *record) { r.responses[rejectedResponse].state.retryID[15]++ },
 		"of a payment": func(r *record) { r.responses[paidResponse].state.retryID = deriveRetryID(r.ledger[0].id) },
 		"absent in version 4": func(r *record) {
-			r.ledger[0].status, r.responses[rejectedResponse].state.retryID = client.StatusExpired, uuid.Nil
+			r.initialVersion, r.responses[rejectedResponse].state.retryID = protocol.Version4, uuid.Nil
 		},
 	},
 	"conservation": {"money created": func(r *record) { r.balances[1].balance++ }},

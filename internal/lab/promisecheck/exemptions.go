@@ -16,6 +16,13 @@ import (
 
 // Each function here is a documented exception to a rule, and requires evidence of its cause in the record.
 
+const (
+	// minCPUWait is how long a request waits for CPU time before a node refuses it.
+	minCPUWait = 2 * time.Second
+	// maxSaturationDistance is the longest time between two refusals that count as one saturation.
+	maxSaturationDistance = 5 * time.Second
+)
+
 // isBeforeProvenEpoch reports whether refusal is that of a node which has not reached its last proven epoch (docs/reference/api.md,
 // Node states). Some node must have reported that epoch, and this one must not have before the request.
 func (c *checker) isBeforeProvenEpoch(refusal *response) bool {
@@ -32,12 +39,23 @@ func (c *checker) isBeforeProvenEpoch(refusal *response) bool {
 }
 
 // isUndecodedBulkRequest reports whether a saturated node refused a bulk request before it read the IDs (docs/architecture.md, Overload).
-// The record has no other evidence of that than the node's message.
-func isUndecodedBulkRequest(refusal *response) bool {
+// The request must have waited for CPU time, or the node must have refused new work of another request at that time.
+func (c *checker) isUndecodedBulkRequest(refusal *response) bool {
 	path, _, _ := strings.Cut(refusal.path, "?")
 	isBulk := strings.HasSuffix(path, "/bulk") || strings.HasSuffix(path, "/concurrent")
-	isSaturated := strings.Contains(refusal.problem.Detail, "CPU time") || strings.Contains(refusal.problem.Detail, "exceeds its fair share")
-	return isBulk && isSaturated && refusal.hasCode(client.CodeOverloaded) && refusal.problem.IsRetryable
+	if !isBulk || !refusal.hasCode(client.CodeOverloaded) || !refusal.problem.IsRetryable {
+		return false
+	}
+	if strings.Contains(refusal.problem.Detail, "CPU time") {
+		return refusal.receivedAt.Sub(refusal.sentAt) >= minCPUWait
+	}
+	return strings.Contains(refusal.problem.Detail, "exceeds its fair share") && slices.ContainsFunc(c.responses, func(other response) bool {
+		if other.node != refusal.node || other.origin == refusal.origin || !other.hasCode(client.CodeOverloaded) || other.receivedAt.Sub(refusal.receivedAt).Abs() > maxSaturationDistance {
+			return false
+		}
+		outcome := c.findOutcome(other.request.id)
+		return outcome == nil || outcome.executedAtMs > other.sentAt.UnixMilli()
+	})
 }
 
 // isBeyondRetention reports whether the retention period explains problem (docs/reference/node.md, Requests for

@@ -5,10 +5,12 @@ import (
 	"time"
 	"unique"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 func countViolations(r *record, check func(*checker)) int {
@@ -88,8 +90,10 @@ func TestFinalRepeatMayBeRefusedOnlyInAnUndecodedBulkRequest(t *testing.T) {
 		repeat := appendRepeat(r, paidResponse)
 		repeat.path, repeat.state = "/v1/transfers/bulk"+waitQuery, state{}
 		repeat.problem = &client.Problem{Code: client.CodeOverloaded, IsRetryable: true, Detail: "the request got no CPU time within 2s"}
+		repeat.receivedAt = repeat.sentAt.Add(minCPUWait)
 		return r
 	}, map[string]func(*record){
+		"no wait":        func(r *record) { getLastResponse(r).receivedAt = getLastResponse(r).sentAt },
 		"not retryable":  func(r *record) { getLastResponse(r).problem.IsRetryable = false },
 		"another code":   func(r *record) { getLastResponse(r).problem.Code = client.CodeStalled },
 		"another cause":  func(r *record) { getLastResponse(r).problem.Detail = "its member has used up its byte quota" },
@@ -97,6 +101,49 @@ func TestFinalRepeatMayBeRefusedOnlyInAnUndecodedBulkRequest(t *testing.T) {
 		"signed batch":   func(r *record) { getLastResponse(r).path = "/v1/batches" },
 		"executed":       func(r *record) { r.responses[paidResponse] = *getLastResponse(r) },
 	})
+}
+
+func TestFairShareExcusesARefusedRepeatOnlyBesideRefusedNewWork(t *testing.T) {
+	for name, edit := range map[string]func(r *record, other *response){
+		"explained":     func(*record, *response) {},
+		"other node":    func(_ *record, other *response) { other.node++ },
+		"other time":    func(_ *record, other *response) { other.origin = newOrigin(other.node, 20) },
+		"same request":  func(r *record, other *response) { other.origin = getLastResponse(r).origin },
+		"other refusal": func(_ *record, other *response) { replaceWithProblem(other, client.CodeStalled) },
+		"other repeat":  func(r *record, other *response) { other.request = getLastResponse(r).request },
+	} {
+		r := newCorrectRecord()
+		repeat := appendRepeat(r, paidResponse)
+		repeat.path, repeat.state = "/v1/transfers/bulk", state{}
+		repeat.problem = &client.Problem{Code: client.CodeOverloaded, IsRetryable: true, Detail: "this member exceeds its fair share"}
+		refusal, other := *repeat, *repeat
+		other.origin, other.request.id = newOrigin(repeat.node, 11), uuid.New()
+		edit(r, &other)
+		r.responses = append(r.responses, other)
+		require.Equal(t, name == "explained", newChecker(r).isUndecodedBulkRequest(&refusal), name)
+	}
+}
+
+func TestLackOfFundsMayOmitItsPositionOnlyBeforeTheActivation(t *testing.T) {
+	for name, test := range map[string]struct {
+		initialVersion   uint32
+		activationStatus client.Status
+		isExempt         bool
+	}{
+		"version 4 from the start": {protocol.Version4, client.StatusRejected, false},
+		"after the activation":     {protocol.Version3, client.StatusFinal, false},
+		"no activation":            {protocol.Version3, client.StatusRejected, true},
+	} {
+		r := newCorrectRecord()
+		activation, unpaid := &r.ledger[0], &r.ledger[1]
+		r.initialVersion, activation.status, activation.encoding = test.initialVersion, test.activationStatus, `{"protocol_version":4}`
+		unpaid.executedAtMs = activation.executedAtMs + 200
+		require.Equal(t, "AM04", unpaid.reason)
+		path := "/v1/transfers/member-000/" + unpaid.id.String()
+		require.Equal(t, test.isExempt, newChecker(r).findRetriableOutcome(path) != nil, name)
+		unpaid.executedAtMs = activation.executedAtMs // The activating chain block still executes version 3.
+		require.Equal(t, test.initialVersion == protocol.Version3, newChecker(r).findRetriableOutcome(path) != nil, name)
+	}
 }
 
 func TestRetentionExcusesOnlyOldEntriesOfOtherMembers(t *testing.T) {

@@ -29,8 +29,8 @@ const (
 
 // tokenReport is the life cycle of a named token.
 type tokenReport struct {
-	secret      string
-	creatorNode int
+	name, secret string
+	creatorNode  int
 	// revocationSentAt is the start of the first request to revoke it, and revocation is the one that succeeded, or nil.
 	revocationSentAt time.Time
 	revocation       *origin
@@ -86,7 +86,7 @@ func (s session) useAndRevokeToken(ctx context.Context) {
 			}
 		})
 	}
-	report := tokenReport{secret: token.Secret, creatorNode: creation.node}
+	report := tokenReport{name: token.Name, secret: token.Secret, creatorNode: creation.node}
 	s.sleepWithinLoad(ctx)
 	s.revokeToken(ctx, token.Name, &report)
 	appendRecord(s.recorder, &s.tokens, report)

@@ -13,6 +13,9 @@ import (
 func convertEntry(source *client.Entry) entry {
 	converted := entry{state: convertOperation(&source.Operation), isExpiryMarker: source.Type == kindExpiryMarker}
 	converted.isFromLedgerPage = true
+	if source.Type == kindFence || source.Type == kindGovernance {
+		converted.encoding = string(source.Encoded)
+	}
 	operationHash, err := hex.DecodeString(source.OperationHash)
 	if err == nil && (source.Outcome == 1) == (source.Status == client.StatusFinal) {
 		converted.leafHash = history.HashLeaf(uint64(converted.position), operationHash, history.Outcome(source.Outcome), source.LeafSlot)

@@ -96,6 +96,8 @@ type entry struct {
 	leafHash [32]byte
 	// isExpiryMarker is set if the entry is no transfer, and stands for the expiry of getMarkedID.
 	isExpiryMarker bool
+	// encoding is that of a fence or a governance action of record.ledger.
+	encoding string
 }
 
 // expiryMarkerMask is the value of docs/reference/protocol.md.
@@ -187,6 +189,8 @@ type record struct {
 	loadStart, loadEnd time.Time
 	refusesInStall     bool
 	defaultLifetimeMs  int64
+	// initialVersion is the protocol version at the start of the load.
+	initialVersion uint32
 	// retention is every node's history.retention, or 0 if no node prunes.
 	retention time.Duration
 	faults    []labnet.Fault

@@ -198,7 +198,7 @@ func (r *recorder) prepareClients(ctx context.Context, seed uint64) error {
 	var network client.Network
 	_, networkErr := r.sendRequest(ctx, r.honestNodes[0], "/v1/network", nil, &network)
 	_, err := r.sendRequest(ctx, r.honestNodes[0], "/v1/genesis", nil, &r.genesis)
-	r.defaultLifetimeMs = network.DefaultLifetimeMs
+	r.defaultLifetimeMs, r.initialVersion = network.DefaultLifetimeMs, network.ProtocolVersion
 	err, r.signers = cmp.Or(networkErr, err), map[int]*client.Signer{}
 	for _, member := range r.honestMembers {
 		if err == nil {

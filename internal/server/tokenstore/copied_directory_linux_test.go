@@ -13,23 +13,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
-// unsyncedFS has real directories, which copy detection needs, without the fsync that can exceed writemonitor.Timeout on a busy disk.
-type unsyncedFS struct{ vfs.FS }
-
-type unsyncedFile struct{ vfs.File }
-
-func (unsyncedFile) Sync() error { return nil }
-
-func (f unsyncedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
-	return unsyncedFile{file}, err
-}
-
-func (f unsyncedFS) OpenDir(name string) (vfs.File, error) {
-	file, err := f.FS.OpenDir(name)
-	return unsyncedFile{file}, err
-}
-
 func copyDirectory(t *testing.T, source string) string {
 	for {
 		target := filepath.Join(t.TempDir(), "tokens")
@@ -42,23 +25,23 @@ func copyDirectory(t *testing.T, source string) string {
 
 func TestCopiedDirectoryHasNoShareOfTodaysLimit(t *testing.T) {
 	m, directory := newMember(t, 1), filepath.Join(t.TempDir(), "tokens")
-	store := m.openDirectory(unsyncedFS{vfs.Default}, directory)
+	store := m.openDirectory(vfs.Default, directory)
 	secret := m.createToken(store, client.TokenLimit{Daily: "100"})
 	copied := copyDirectory(t, directory)
 	m.requireError(nil, m.payAmount(store, secret, 60))
 
 	require.NoError(t, os.Rename(directory, directory+"-renamed"))
-	m.requireError(nil, m.payAmount(m.openDirectory(unsyncedFS{vfs.Default}, directory+"-renamed"), secret, 40))
+	m.requireError(nil, m.payAmount(m.openDirectory(vfs.Default, directory+"-renamed"), secret, 40))
 	for range 2 {
-		m.requireError(ErrLimitExceeded, m.payAmount(m.openDirectory(unsyncedFS{vfs.Default}, copied), secret, 1))
+		m.requireError(ErrLimitExceeded, m.payAmount(m.openDirectory(vfs.Default, copied), secret, 1))
 	}
 	m.now = m.now.AddDate(0, 0, 1)
-	m.requireError(nil, m.payAmount(m.openDirectory(unsyncedFS{vfs.Default}, copied), secret, 100))
+	m.requireError(nil, m.payAmount(m.openDirectory(vfs.Default, copied), secret, 100))
 }
 
 func TestCopiedDirectoryRequiresNewApprovals(t *testing.T) {
 	m, directory := newMember(t, 1), filepath.Join(t.TempDir(), "tokens")
-	store := m.openDirectory(unsyncedFS{vfs.Default}, directory)
+	store := m.openDirectory(vfs.Default, directory)
 	secret := m.createToken(store, client.TokenLimit{ApprovalThreshold: "5"})
 	m.requireError(ErrApprovalRequired, m.payAmount(store, secret, 6))
 	approvalID := store.ListApprovals()[0].ID
@@ -67,17 +50,17 @@ func TestCopiedDirectoryRequiresNewApprovals(t *testing.T) {
 
 	copied := copyDirectory(t, directory)
 	for range 2 {
-		store = m.openDirectory(unsyncedFS{vfs.Default}, copied)
+		store = m.openDirectory(vfs.Default, copied)
 		m.requireError(ErrApprovalRequired, m.payAmount(store, secret, 6))
 	}
 	_, err = store.DecideApproval(store.root, approvalID, client.ApprovalApproved)
 	require.NoError(t, err)
-	m.requireError(nil, m.payAmount(m.openDirectory(unsyncedFS{vfs.Default}, copied), secret, 6))
+	m.requireError(nil, m.payAmount(m.openDirectory(vfs.Default, copied), secret, 6))
 }
 
 func TestDirectoryOfTheLastReleaseIsIdentifiedAtTheFirstStart(t *testing.T) {
 	m, directory := newMember(t, 1), filepath.Join(t.TempDir(), "tokens")
-	store := m.openDirectory(unsyncedFS{vfs.Default}, directory)
+	store := m.openDirectory(vfs.Default, directory)
 	secret := m.createToken(store, client.TokenLimit{Daily: "100"})
 	store.usageFile.capture = func() any {
 		usage := store.captureUsage()
@@ -86,8 +69,8 @@ func TestDirectoryOfTheLastReleaseIsIdentifiedAtTheFirstStart(t *testing.T) {
 	}
 	m.requireError(nil, m.payAmount(store, secret, 1))
 
-	store = m.openDirectory(unsyncedFS{vfs.Default}, directory)
+	store = m.openDirectory(vfs.Default, directory)
 	copied := copyDirectory(t, directory)
 	m.requireError(nil, m.payAmount(store, secret, 99))
-	m.requireError(ErrLimitExceeded, m.payAmount(m.openDirectory(unsyncedFS{vfs.Default}, copied), secret, 1))
+	m.requireError(ErrLimitExceeded, m.payAmount(m.openDirectory(vfs.Default, copied), secret, 1))
 }

@@ -126,10 +126,12 @@ func (a *agedLedger) measureReads(t *testing.T, member protocol.MemberIndex, isD
 }
 
 func TestReadsPerNewIDDoNotGrowWithTheLedgersAge(t *testing.T) {
-	testtier.RequireFull(t)
 	for _, prunes := range []bool{false, true} {
 		for _, entryCount := range []int{5_000, 50_000} {
 			t.Run(fmt.Sprintf("%d entries, prunes %t", entryCount, prunes), func(t *testing.T) {
+				if entryCount > 5_000 {
+					testtier.RequireFull(t)
+				}
 				t.Parallel()
 				aged := newAgedLedger(t, entryCount, prunes)
 				total, serial := aged.measureReads(t, testSelf, false)

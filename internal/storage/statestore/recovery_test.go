@@ -121,7 +121,6 @@ func checkPowerLossKeepsEveryCommit(t *testing.T) {
 }
 
 func TestTornCommitAtEveryOffset(t *testing.T) {
-	testtier.RequireFull(t)
 	t.Parallel()
 	versiontest.RunOnVersions(t, checkTornCommitAtEveryOffset)
 }
@@ -138,6 +137,9 @@ func checkTornCommitAtEveryOffset(t *testing.T) {
 	rewriteFile(t, cloneFiles(fs), path, func(data []byte) []byte { segment = data; return data })
 	const recordHeaderSizeBytes = 16
 	for size := start.Offset + recordHeaderSizeBytes + start.Size; size < end.Offset+recordHeaderSizeBytes+end.Size; size++ {
+		if !testtier.IsFull() && size%97 != 0 { // The quick tier, which has the race detector, takes a sample.
+			continue
+		}
 		torn := cloneFiles(before)
 		rewriteFile(t, torn, path, func([]byte) []byte { return segment[:size] })
 		store := chain.openStore(t, torn)

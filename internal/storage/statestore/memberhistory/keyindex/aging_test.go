@@ -54,9 +54,12 @@ func requireKeys(t *testing.T, index *Index, keyCount, step uint64) {
 }
 
 func TestAbsentKeyCostsAboutOneReadAtAnySize(t *testing.T) {
-	testtier.RequireFull(t)
 	const lookupCount = 2000
-	for _, keyCount := range []uint64{63_000, 630_000} {
+	keyCounts := []uint64{63_000}
+	if testtier.IsFull() {
+		keyCounts = append(keyCounts, 630_000)
+	}
+	for _, keyCount := range keyCounts {
 		var readCount atomic.Int64
 		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt {
