@@ -137,7 +137,12 @@ func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 }
 
 func TestPreviousReleaseRefusesAnUpgradedDirectoryAndChangesNothing(t *testing.T) {
-	binary := testtier.RequireRelease(t, "0.3.0")
+	t.Run("0.3.0", func(t *testing.T) { checkRefusalOfAnUpgradedDirectory(t, "0.3.0", 3) })
+	t.Run("0.4.0", func(t *testing.T) { checkRefusalOfAnUpgradedDirectory(t, "0.4.0", 4) })
+}
+
+func checkRefusalOfAnUpgradedDirectory(t *testing.T, release string, diskFormat int) {
+	binary := testtier.RequireRelease(t, release)
 	t.Parallel()
 	directory, _ := extractArchive(t, version3ArchivePath)
 	t.Run("upgrade", func(t *testing.T) {
@@ -148,6 +153,6 @@ func TestPreviousReleaseRefusesAnUpgradedDirectoryAndChangesNothing(t *testing.T
 	expected := hashFiles(t, directory)
 	output, err := exec.CommandContext(newContext(t), binary, "node", "--config", filepath.Join(directory, "member-000/node.toml")).CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(output), fmt.Sprintf("has disk format %d, but this release reads formats up to %d", node.DiskFormatVersion, node.DiskFormatVersion-1))
+	require.Contains(t, string(output), fmt.Sprintf("has disk format %d, but this release reads formats up to %d", node.DiskFormatVersion, diskFormat))
 	require.Equal(t, expected, hashFiles(t, directory))
 }

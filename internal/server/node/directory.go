@@ -20,7 +20,7 @@ import (
 )
 
 // DiskFormatVersion is the version of the data directory's layout and of every file in it.
-const DiskFormatVersion = 4
+const DiskFormatVersion = 5
 
 // The entries of a data directory.
 const (
@@ -107,6 +107,7 @@ func describeDirectory(config Config) diskformat.Directory {
 		statestore.NewFormat2Migration(fs, filepath.Join(config.DataDirectory, stateDirectoryName), config.Logger),
 		diskformat.NewAdditiveMigration(),
 		diskformat.NewAdditiveMigration(),
+		diskformat.NewAdditiveMigration(), // Release 0.4.0 would misread state/filtered-ranges, and delete unarchived entries.
 	}
 	return diskformat.Directory{FS: fs, Path: config.DataDirectory, GenesisHash: config.Genesis.ComputeHash(), Member: config.Member, Migrations: migrations[:]}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,9 @@ import (
 
 // watermarkSyncInterval bounds the votes that a watermark lacks after a power loss.
 const watermarkSyncInterval = time.Second
+
+// sectorSizeBytes bounds a watermark.
+const sectorSizeBytes = 512
 
 // Watermark is a file outside the data directory that names the vote log with the signer's latest vote, and the location
 // of that log's last durable entry. It names a log durably before that log's first vote. The location is written after the
@@ -61,14 +65,7 @@ func (w *Watermark) readStored() (storedWatermark, error) {
 	if w == nil {
 		return storedWatermark{}, nil
 	}
-	var fileID string
-	position, err := durablefile.DecodeFile(w.fs, w.path, func(reader *codec.Reader) logPosition {
-		position := logPosition{genesisHash: protocol.ReadHash(reader), location: recordlog.ReadLocation(reader)}
-		if fileID = readFileID(reader); reader.HasMore() {
-			position.logID = protocol.ReadHash(reader)
-		}
-		return position
-	})
+	position, fileID, err := w.decodeFile()
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return storedWatermark{}, nil
@@ -79,6 +76,32 @@ func (w *Watermark) readStored() (storedWatermark, error) {
 	}
 	isForThisLedger := position.genesisHash == w.genesisHash
 	return storedWatermark{position, isForThisLedger, isForThisLedger && !durablefile.HasFileID(w.path, fileID)}, nil
+}
+
+// decodeFile reads the frames that writeFile writes. An earlier release writes only the first, and can leave the last
+// bytes of a longer one behind it.
+func (w *Watermark) decodeFile() (position logPosition, fileID string, _ error) {
+	file, err := w.fs.Open(w.path)
+	if err != nil {
+		return position, "", err
+	}
+	defer file.Close()
+	position, err = durablefile.DecodeFrame(file, func(reader *codec.Reader) logPosition {
+		position := logPosition{genesisHash: protocol.ReadHash(reader), location: recordlog.ReadLocation(reader)}
+		fileID = readFileID(reader)
+		return position
+	})
+	var remainder []byte
+	if err == nil {
+		remainder, err = io.ReadAll(io.LimitReader(file, sectorSizeBytes))
+	}
+	if err == nil && len(remainder) >= len(position.logID) {
+		position.logID, err = durablefile.DecodeFrame(bytes.NewReader(remainder), protocol.ReadHash)
+	}
+	if err != nil {
+		return position, "", durablefile.NewPathError("read", w.path, err)
+	}
+	return position, fileID, nil
 }
 
 func (w *Watermark) advanceTo(logID protocol.Hash, location recordlog.Location) {
@@ -132,7 +155,8 @@ func (w *Watermark) replaceFile() error {
 	return durablefile.Rename(w.fs, temporaryPath, w.path)
 }
 
-// writeFile overwrites the frame at path with one write within one sector.
+// writeFile overwrites the frames at path with one write within one sector. The first frame is that of releases 0.3.0 and
+// 0.4.0, which ignore a watermark that they cannot decode, and may run again on an older data directory.
 func (w *Watermark) writeFile(path string, isDurable bool) error {
 	file, err := w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -140,9 +164,9 @@ func (w *Watermark) writeFile(path string, isDurable bool) error {
 	}
 	latest := w.latest.Load()
 	payload := codec.AppendBytes(latest.location.AppendTo(latest.genesisHash.AppendTo(nil)), []byte(durablefile.GetFileID(path)))
-	var frame bytes.Buffer
-	if err = durablefile.WriteFrame(&frame, latest.logID.AppendTo(payload)); err == nil {
-		_, err = file.WriteAt(frame.Bytes(), 0)
+	var frames bytes.Buffer
+	if err = errors.Join(durablefile.WriteFrame(&frames, payload), durablefile.WriteFrame(&frames, latest.logID[:])); err == nil {
+		_, err = file.WriteAt(frames.Bytes(), 0)
 	}
 	if err == nil && isDurable {
 		err = file.SyncData()
