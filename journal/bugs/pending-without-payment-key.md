@@ -1,16 +1,21 @@
-# Without a payment key, a transfer stays pending
+# Without a payment key, a transfer stays pending (partly fixed)
 
-Found by an independent tester (a model), testing the known issues.
+**Found by** an independent tester (a model), testing the known issues.
 
-**Symptom.** After the revocation of the payment key, an unsent transfer stays `pending` past its expiry, and so does its cancellation, until the member registers a new key.
+**Symptom.** After the revocation of the payment key, an unsent transfer stayed `pending` past its expiry, and so did its cancellation, until the member registered a new key.
 
-**Cause.** In version 4 only the registered payment key can give an ID its entry.
+**Cause.** In version 4 only the registered payment key can give an ID its entry. The attempt can never pay, but its ID is unused. If the node reported `rejected` or `expired` by itself,
+a repeat at the member's other node, or after a lost disk, would pay it under the next key, and so would its `retry_id`.
 
-**Open.** No fix in the node is safe. The attempt can never pay, but its ID is unused. If the node reported `rejected` or `expired` by itself, a repeat at the member's other node, or after a lost disk, would pay it under the next key, and so would its `retry_id`.
-The identity key must not end IDs: that was `identity-key-consumes-ids`. Registering a new payment key ends every such transfer.
-`TestKnownIssuesOfTheAPIStillShow` shows the bug.
+**Fix.** In protocol version 5, the administration key may sign cancellations while the payment key is revoked. `revoke-payment-key` cancels the transfers, exchanges, returns and recalls that its node lists as pending.
+A repeat of the command does only that, at any node of the member.
 
-## Rule for version 5
+**Tried and withdrawn.** A rule that gave the nodes' identity keys that authority ended every pending operation without a request. It failed `TestOnlyARegisteredKeyConsumesAChosenID`: between the first two steps of the runbook,
+the thief of a machine could consume the member's future IDs, as in [identity-key-consumes-ids](identity-key-consumes-ids.md).
 
-While a member's payment key is revoked, its administration key has authority for `cancellation`, before and after that operation's expiry. The batch must cite a block from `CutoffAtMs` on. Nothing else changes, so such an entry is `rejected` with `DS02`.
-The command that revokes the key then signs cancellations for the IDs that the member's nodes list as pending.
+**Open.** After an offline revocation, or at a node that was down, the transfer stays `pending` until the command is repeated there or a new key is set. No rule can end it without a request and keep that promise:
+only the node knows the ID, and the thief of its machine has every key with which it could prove that.
+
+**Cost.** The cancellation holds no attempt, so a look-up shows no amount, and the token's daily limit stays charged for the day.
+
+**Tests.** `TestRevocationOfThePaymentKeyCancelsPendingTransfers`, `TestAdministrationKeyCancelsOnlyWhileThePaymentKeyIsRevoked`. `TestKnownIssuesOfTheAPIStillShow` shows what is open.

@@ -70,9 +70,17 @@ func (b *leakyBucket) isFull() bool {
 	return b.leadSeconds > maxAdmissionLead.Seconds() && b.operationCount >= minSampleCount
 }
 
-func (l *loadLimiter) checkCapacity(count, sizeBytes int) error {
+func (l *loadLimiter) getCapacity() (maxCount, maxSizeBytes int) {
 	parameters := &l.final.Configuration.Parameters
-	maxCount, maxSizeBytes := cmp.Or(l.config.MaxOperationCount, parameters.ScaleLimit(maxBacklogCount)), parameters.ScaleLimit(maxBacklogSizeBytes)
+	return cmp.Or(l.config.MaxOperationCount, parameters.ScaleLimit(maxBacklogCount)), parameters.ScaleLimit(maxBacklogSizeBytes)
+}
+
+func (l *loadLimiter) checkCapacity(count, sizeBytes int) error {
+	maxCount, maxSizeBytes := l.getCapacity()
+	return l.checkBacklog(count, sizeBytes, maxCount, maxSizeBytes)
+}
+
+func (l *loadLimiter) checkBacklog(count, sizeBytes, maxCount, maxSizeBytes int) error {
 	if len(l.table.records)+count > maxCount || l.table.backlog.sizeBytes+l.table.blocked.sizeBytes+sizeBytes > maxSizeBytes {
 		return fmt.Errorf("%w: its outbox is at the limit of %d operations or %d bytes", ErrOverloaded, maxCount, maxSizeBytes)
 	}
@@ -106,7 +114,12 @@ func (l *loadLimiter) checkLoad() error {
 		return shareErr
 	case allowance.DrainTime > 0:
 		return fmt.Errorf("%w: its uplink or the blocks need about %s more for its earlier operations", ErrOverloaded, allowance.DrainTime.Round(time.Second))
-	case !l.config.IgnoresStalls && l.table.backlog.count >= maxLaggingCount && l.config.Network.IsFinalityBehind(now, l.final.Checkpoint.Slot):
+	}
+	return l.checkFinalityLag(now)
+}
+
+func (l *loadLimiter) checkFinalityLag(now time.Time) error {
+	if !l.config.IgnoresStalls && l.table.backlog.count >= maxLaggingCount && l.config.Network.IsFinalityBehind(now, l.final.Checkpoint.Slot) {
 		return fmt.Errorf("%w: %d operations are waiting, and its last checkpoint is older than %s", ErrOverloaded, l.table.backlog.count, protocol.MaxFinalityLag)
 	}
 	return nil

@@ -3,6 +3,7 @@ package outbox
 import (
 	"crypto/sha256"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -29,4 +30,12 @@ func (c *idClassifier) getResolution(result *Result) Result {
 		return resolution
 	}
 	return c.matchState(result.getSubmitted(), resolution)
+}
+
+// signsCancellation reports whether batch, which may be nil, cancels pending with the administration key. That key has authority only
+// while the payment key is revoked, so it replaces a cancellation that waits for a payment key.
+func (v *ledgerView) signsCancellation(batch *protocol.Batch, operation *protocol.Operation, pending *record) bool {
+	return batch != nil && pending != nil && operation.Kind == protocol.KindCancellation && pending.operation.Kind == protocol.KindCancellation &&
+		batch.Key == v.final.Configuration.GetMemberKeys(batch.Member).Administration && (pending.batch == nil || pending.batch.Key != batch.Key) &&
+		ledger.HasAuthority(v.final.Configuration, batch.Member, batch.Key, operation.Kind)
 }

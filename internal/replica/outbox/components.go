@@ -56,8 +56,9 @@ type loadLimiter struct {
 	table  *recordTable
 	router *Router
 
-	admitted leakyBucket
-	peak     submission.PeakBucket
+	admitted   leakyBucket
+	peak       submission.PeakBucket
+	requesters requesterLoads
 }
 
 // idClassifier decides whether a request is a new attempt, a repeat or a conflict, and which state of an ID may be reported.

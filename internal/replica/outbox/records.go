@@ -69,7 +69,8 @@ func (t *recordTable) addRecord(added *record) *record {
 	added.firstSegment, added.admissionIndex = t.lastSegment, t.admissionCount
 	t.admissionCount++
 	if existing := t.records[key]; existing != nil {
-		if !isLaterAttempt(added.operation, existing.operation) && !t.replacesBatch(added.batch, added.operation, existing) {
+		if !isLaterAttempt(added.operation, existing.operation) && !t.replacesBatch(added.batch, added.operation, existing) &&
+			!t.signsCancellation(added.batch, added.operation, existing) {
 			return existing
 		}
 		t.uncountRecord(existing)

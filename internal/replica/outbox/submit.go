@@ -42,6 +42,8 @@ type SubmitOptions struct {
 	After protocol.OperationID
 	// MayPredateVersion4 is set if the caller began to build the operations before the activation of protocol version 4.
 	MayPredateVersion4 bool
+	// Requester is the name of the API token to which the load is attributed.
+	Requester string
 	// EndAdmission, unless nil, is called outside the machine once every operation is stored or refused.
 	EndAdmission func()
 }
@@ -72,7 +74,8 @@ type Submission struct {
 	refusal, loadErr               error
 	rowRefusal                     error // That of an earlier row, which the later ones must not overtake.
 	postponed                      postponedRows
-	isUnordered                    bool
+	isUnordered, hasReserve        bool
+	requester                      string
 	isVersion4, mayPredateVersion4 bool
 	request                        *orderedRequest // Nil if the operations have no order.
 }
@@ -213,14 +216,22 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 		attempt.operation = buildCancellation(known.record.operation, attempt.operation.ExpiresAtMs)
 	}
 	operation := attempt.operation
-	if loadErr := cmp.Or(s.rowRefusal, s.loadErr); refusal == nil && loadErr != nil && m.addsLoad(*operation) {
+	loadErr := s.loadErr
+	if s.hasReserve {
+		loadErr = nil
+	}
+	if loadErr = cmp.Or(s.rowRefusal, loadErr); refusal == nil && loadErr != nil && m.addsLoad(*operation) {
 		refusal = loadErr
 	}
 	attempt.sizeBytes, attempt.group, attempt.knownCutoffMs = operation.GetMaxSizeBytes(), m.writes.openGroup, m.getCutoffMs()
 	err := cmp.Or(m.checkAuthority(operation.Kind), refusal, m.checkNodeIsListed(), checkSettleBy(operation, times.finalMs),
 		m.checkAttemptExpiry(operation.ExpiresAtMs, times), m.ids.checkOwnIDTime(operation.ID, times))
 	if err == nil && !operation.Kind.RevokesToken() {
-		err = cmp.Or(m.limiter.checkCapacity(1, attempt.sizeBytes), m.limiter.checkEntryQuota(operation), m.table.checkEqualRows(operation))
+		err = cmp.Or(m.limiter.checkCapacity(1, attempt.sizeBytes), m.limiter.checkEntryQuota(operation))
+		if s.hasReserve && (err != nil || (s.loadErr != nil && m.addsLoad(*operation))) {
+			err = m.limiter.checkReserve(attempt.sizeBytes, *operation)
+		}
+		err = cmp.Or(err, m.table.checkEqualRows(operation))
 	}
 	if err == nil {
 		err = m.authorizeRow(s)
@@ -230,6 +241,7 @@ func (m *Machine) admitOperation(attempt *record, s *Submission) Result {
 	}
 	if isCharged(*operation) {
 		m.limiter.chargeAdmission(1, attempt.sizeBytes)
+		m.limiter.requesters.chargeOperations(s.requester, 1, attempt.sizeBytes)
 	}
 	m.trackUncheckedRow(operation, s)
 	added := m.table.addRecord(attempt)

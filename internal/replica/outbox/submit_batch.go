@@ -14,12 +14,21 @@ import (
 // AdmitBatch stores or refuses a client-signed batch of any member, whose signatures are verified. The
 // batch is sent whole or not at all, and the machine retains it. RequestSync must follow.
 func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Authorizer) []Result {
+	return m.AdmitBatchOf("", batch, refusal, authorize)
+}
+
+// AdmitBatchOf is AdmitBatch with SubmitOptions.Requester.
+func (m *Machine) AdmitBatchOf(requester string, batch *protocol.Batch, refusal error, authorize Authorizer) []Result {
 	head := m.config.Store.GetHead()
 	batch = m.renewReference(batch, head)
 	results, newIndexes, obstacle := m.ids.classifyBatch(batch, head)
 	if len(newIndexes) > 0 {
-		err := cmp.Or(m.checkBatch(batch, head, newIndexes, refusal), obstacle)
-		if err == nil {
+		err, requesters := m.checkBatch(batch, head, newIndexes, refusal), &m.limiter.requesters
+		// The load limits are the last checks.
+		if requesters.hasReserve(m.config.GetTime(), requester, len(batch.Operations), len(batch.Encoded)) && refusal == nil && errors.Is(err, ErrOverloaded) {
+			err = m.limiter.checkReserve(len(batch.Encoded), batch.Operations...)
+		}
+		if err = cmp.Or(err, obstacle); err == nil {
 			err = m.checkPromotionOrder(batch, head, newIndexes)
 		}
 		if err == nil {
@@ -31,6 +40,7 @@ func (m *Machine) AdmitBatch(batch *protocol.Batch, refusal error, authorize Aut
 			}
 		} else {
 			m.storeBatch(batch, newIndexes, results)
+			requesters.chargeOperations(requester, len(batch.Operations), len(batch.Encoded))
 		}
 	}
 	m.metrics.countRefusals(results)
@@ -72,7 +82,7 @@ func (c *idClassifier) classifyBatch(batch *protocol.Batch, head *ledger.Summary
 		if hasAuthority || !c.differsFromStored(operation) {
 			result, isAttempt = c.classifyRequest(operation, true)
 			needsComparison = errors.Is(result.Err, ErrConflict) || (result.Operation != nil && result.Operation.Hash != operation.Hash)
-			isAttempt = isAttempt || c.replacesBatch(batch, operation, result.record)
+			isAttempt = isAttempt || c.replacesBatch(batch, operation, result.record) || c.signsCancellation(batch, operation, result.record)
 		}
 		if needsComparison && !hasAuthority { // checkBatch admits a passed operation without authority, although its ID is used.
 			isAttempt, obstacle = true, cmp.Or(obstacle, describeMissingAuthority(batch, head))

@@ -33,7 +33,7 @@ func (s *submissionService) beginSignedSubmission(request *http.Request, operati
 		tokenErr = nil // No other node could decide, and every incoming payment would time out.
 	}
 	refusal = cmp.Or(refusal, tokenErr, checkSegmentLabels(s.Network.GetCurrentEpoch(), operations))
-	submitOptions := outbox.SubmitOptions{Refusal: refusal, LimitDefaultExpiry: s.limitDefaultExpiry}
+	submitOptions := outbox.SubmitOptions{Refusal: refusal, LimitDefaultExpiry: s.limitDefaultExpiry, Requester: token.GetName()}
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
 	}

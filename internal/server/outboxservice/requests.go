@@ -40,6 +40,7 @@ func (s *Service) admitOperations(ctx context.Context, operations []protocol.Ope
 		if submission = s.machine.BeginSubmission(operations, refusal); options.MayPredateVersion4 {
 			s.machine.MarkAsVersion3(submission)
 		}
+		s.machine.SetRequester(submission, options.Requester)
 	})
 	if !isOrdered {
 		submission.IgnoreRowOrder()
@@ -74,7 +75,7 @@ func (s *Service) SubmitBatch(ctx context.Context, batch *protocol.Batch, option
 	summaryStore{s.config.Store}.ScreenIDs(batch.Operations)
 	refusal := cmp.Or(options.Refusal, s.waitForStoredEpoch(ctx))
 	s.runStep(func() {
-		results = s.machine.AdmitBatch(batch, refusal, options.Authorize)
+		results = s.machine.AdmitBatchOf(options.Requester, batch, refusal, options.Authorize)
 		synced = s.machine.RequestSync(results, options.WaitTimeout)
 	})
 	endAdmission(options)

@@ -104,7 +104,11 @@ func (s *State) RequestSignedAction(ctx context.Context, key protocol.Signer, ac
 		return client.SignedBatch{}, err
 	}
 	operation := action.BuildOperation(member, protocol.SetIDTime(uuid.New(), s.Checkpoint.Time.UnixMilli()), s.Checkpoint.Time.UnixMilli()+s.MaxLifetimeMs)
-	batch, err := protocol.SignBatch(s.genesisHash, key, s.reference, []protocol.Operation{operation})
+	return s.requestSignedBatch(ctx, key, []protocol.Operation{operation})
+}
+
+func (s *State) requestSignedBatch(ctx context.Context, key protocol.Signer, operations []protocol.Operation) (client.SignedBatch, error) {
+	batch, err := protocol.SignBatch(s.genesisHash, key, s.reference, operations)
 	if err == nil {
 		batch, err = batch.RequestSigned(ctx)
 	}

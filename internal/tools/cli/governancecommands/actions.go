@@ -25,6 +25,8 @@ type actionResult struct {
 	Proposal *client.Proposal `json:"proposal,omitempty"`
 	// Outcome says why the proposal is closed.
 	Outcome string `json:"outcome,omitempty"`
+	// EndedCount is the number of pending operations that a revocation of the payment key has given an outcome.
+	EndedCount *int `json:"ended_count,omitempty"`
 }
 
 // The values of actionResult.Outcome.
@@ -91,6 +93,10 @@ func (e *environment) runAction(command *cobra.Command, state *administration.St
 			return e.reportRepeatedUpdate(command, state)
 		}
 	}
+	isRevocation := action.Type == governance.ActionRevokePaymentKey
+	if isRevocation && state.CanCancel(member) && e.stateFile == "" && e.outputFile == "" && state.Checkpoint.IsCurrent {
+		return e.cancelPendingOperations(command, state, key, actionResult{Epoch: state.Current.Number})
+	}
 	if err := state.CheckChange(member, action); err != nil {
 		return fmt.Errorf("nothing was signed: %w", err)
 	}
@@ -117,11 +123,28 @@ func (e *environment) runAction(command *cobra.Command, state *administration.St
 	if err != nil {
 		return err
 	}
+	if isRevocation && state.CanCancel(member) {
+		return e.cancelPendingOperations(command, state, key, result)
+	}
 	if isVote && state.AwaitsReadiness(member, action.Change) {
 		if result, err = e.declareReadiness(command, state, key, member, action.Change, result); err != nil {
 			return fmt.Errorf("the vote for proposal %s is final, but the declaration of readiness failed: %w", action.Change.ComputeHash(), err)
 		}
 	}
+	return e.printResult(command, result)
+}
+
+// cancelPendingOperations follows the revocation of the payment key with result. No node can record an outcome without that key.
+func (e *environment) cancelPendingOperations(command *cobra.Command, state *administration.State, key protocol.Signer, result actionResult) error {
+	node, err := e.NewClient()
+	if err != nil {
+		return err
+	}
+	endedCount, err := state.CancelPendingOperations(command.Context(), node, key, e.member)
+	if err != nil {
+		return fmt.Errorf("the payment key is revoked, and nothing can pay, but pending operations still lack an outcome: %w; repeat the command", err)
+	}
+	result.EndedCount = &endedCount
 	return e.printResult(command, result)
 }
 

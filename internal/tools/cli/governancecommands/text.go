@@ -30,11 +30,16 @@ func (e *environment) printResult(command *cobra.Command, result actionResult) e
 	if e.isJSON {
 		return config.WriteJSON(command.OutOrStdout(), result)
 	}
-	if result.Position == nil {
-		_, err := fmt.Fprintf(command.OutOrStdout(), "These values are already registered, so nothing was sent. The ledger is in epoch %d.\n", result.Epoch)
-		return err
+	text := "These values are already registered, so nothing was sent."
+	if result.Position != nil {
+		text = fmt.Sprintf("The action is final at position %d.", *result.Position)
+	} else if result.EndedCount != nil {
+		text = "The payment key is already revoked."
 	}
-	text := fmt.Sprintf("The action is final at position %d. The ledger is in epoch %d.\n", *result.Position, result.Epoch)
+	text += fmt.Sprintf(" The ledger is in epoch %d.\n", result.Epoch)
+	if result.EndedCount != nil && *result.EndedCount > 0 {
+		text += fmt.Sprintf("Pending operations that now have an outcome: %d.\n", *result.EndedCount)
+	}
 	if result.Proposal != nil {
 		text += formatProposal(result.Proposal)
 	} else if result.Hash != "" {

@@ -1,0 +1,62 @@
+package governancecommands
+
+import (
+	"bytes"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+	"github.com/lindqvist-cooperative/ledger/internal/server/config"
+)
+
+func TestRevocationOfThePaymentKeyCancelsPendingTransfers(t *testing.T) {
+	for _, scenario := range []string{"the first request", "a repeat", "a repeat after the expiry"} {
+		t.Run(scenario, func(t *testing.T) {
+			ledger, ctx := apitest.NewLedger(t, 1), t.Context()
+			node := ledger.Nodes[0]
+			transfer := client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "5", Currency: "USD"}
+			_, err := node.Client.SubmitTransfer(ctx, transfer, client.Options{})
+			require.NoError(t, err)
+			ledger.DelayBatches(1)
+			if scenario != "the first request" {
+				ledger.CommitOperations(governance.Action{Type: governance.ActionRevokePaymentKey}.BuildOperation(0, uuid.New(), 0))
+			}
+			if scenario == "a repeat after the expiry" {
+				ledger.AdvanceTime(time.Hour)
+				ledger.CommitOperations()
+			}
+			keyFile := filepath.Join(t.TempDir(), "administration.key")
+			require.NoError(t, config.WriteKey(keyFile, config.PurposeAdministration, protocoltest.GetSeed(0, "administration")))
+			t.Setenv("LINDQVIST_API_TOKEN", node.Token)
+			var output bytes.Buffer
+			command := NewCommand()
+			command.SetOut(&output)
+			command.SetArgs([]string{"revoke-payment-key", "--api-url", node.URL, "--key", keyFile})
+			result := make(chan error, 1)
+			go func() { result <- command.ExecuteContext(ctx) }()
+			if scenario == "the first request" { // The node must not send the transfer again before the revocation.
+				isRevocation := func(batch *protocol.Batch) bool { return batch.Operations[0].Kind == protocol.KindGovernance }
+				var batches []*protocol.Batch
+				for !slices.ContainsFunc(batches, isRevocation) {
+					batches = ledger.DelayBatches(1)
+				}
+				ledger.CommitDelayedBatches(batches[slices.IndexFunc(batches, isRevocation):][:1])
+			}
+			ledger.FinalizeUntil("the command", func() bool { return len(result) > 0 })
+			require.NoError(t, <-result)
+			require.Contains(t, output.String(), "Pending operations that now have an outcome: 1.")
+			actual, err := node.Client.GetTransfer(ctx, node.Member, transfer.ID, client.Options{})
+			require.NoError(t, err)
+			require.Equal(t, []string{"rejected", "DS02"}, []string{string(actual.Status), actual.Reason})
+		})
+	}
+}
