@@ -17,7 +17,7 @@ const (
 	CodeApprovalUsed     = "approval_used"
 )
 
-// Scope is a permission of a token. No scope implies another.
+// Scope is a permission of a token. None implies another, except that ScopeApprove allows what ScopeDecide does.
 type Scope string
 
 // The scopes.
@@ -28,6 +28,9 @@ const (
 	ScopeReadMemos Scope = "read_memos"
 	// ScopeSubmit submits operations and signs counter legs.
 	ScopeSubmit Scope = "submit"
+	// ScopeDecide lets a token with limits accept and refuse transfers, set account policies, and cancel and recall any payment.
+	// It needs ScopeSubmit, which alone allows those to a token without limits.
+	ScopeDecide Scope = "decide"
 	// ScopeApprove decides on the payments of other tokens that exceed their approval threshold.
 	ScopeApprove Scope = "approve"
 	// ScopeOperate downloads backups, and creates, lists and revokes tokens.
@@ -45,7 +48,7 @@ type TokenLimit struct {
 // TokenRequest defines a token.
 type TokenRequest struct {
 	Name   string       `json:"name"`
-	Scopes []Scope      `json:"scopes" nullable:"false" enum:"read,read_memos,submit,approve,operate" doc:"The requesting token must have each of them."`
+	Scopes []Scope      `json:"scopes" nullable:"false" enum:"read,read_memos,submit,decide,approve,operate" doc:"The requesting token must have each of them, or submit instead of decide."`
 	Limits []TokenLimit `json:"limits,omitempty" doc:"A token with limits can pay only in the currencies that they list."`
 	// ExpiresAt is zero for a token that does not expire.
 	ExpiresAt time.Time `json:"expires_at,omitzero" doc:"From this time on, the token gets 401. Its pending payments continue. It must not be later than the expiry of the requesting token."`

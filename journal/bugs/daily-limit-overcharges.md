@@ -13,6 +13,6 @@ An offer without a credential is not listed, because the count does not see its 
 
 **Cost.** A second write of the usage file for each counter leg of a token with a daily limit. At most 1,000 open offers are listed.
 
-**Left.** A request during which the node crashes, and a cancellation at another node, stay counted for the day. So do the payments behind a gap in the history (`daily-limit-refund-waits-for-gap`).
+**Left.** A request during which the node crashes, and a cancellation at another node, stay counted for the day. So do the payments [in a lasting gap](daily-limit-refund-waits-for-gap.md).
 
 **Test.** `TestOfferThatExpiresUnusedReturnsItsAmount`.

@@ -18,7 +18,7 @@ A token that reuses a name owns that name's payments.
 and lost requests, and protect nothing, since the token can consume that ID with a payment.
 
 **Cost.** A program that decides with a token that has limits needs a new token. That token has either no limits or `approve`, so it has more authority than before:
-in an independent test, a screening token with a daily limit of 0.01 USD and `approve` approved another token's payment of 500,000 USD. A scope for decisions alone would avoid that.
+in an independent test, a screening token with a daily limit of 0.01 USD and `approve` approved another token's payment of 500,000 USD. The scope `decide` [now avoids that](approve-scope-grants-approvals.md).
 The token also cannot recall its own payments from before release 0.4.0, which have no credential.
 
 **Left.** A token can consume an ID that its node does not know, such as an unsent row of another file, or one that is pending only at another node.

@@ -36,7 +36,6 @@ var apiReproducers = map[string]func(*testing.T) bool{
 
 	"version-3-revocation-ends-no-payment": isSentTransferPaidAfterVersion3Revocation,
 	"version-3-exchange-gets-ds02":         isUnrelatedExchangeRejectedAfterRevocation,
-	"unknown-token-cannot-be-revoked":      isNewTokenUnauthenticatedAtOtherNode,
 	"decline-cannot-be-confirmed":          isDeclineUnconfirmedAfterRestore,
 
 	"released-command-check-is-heuristic": isBulkRequestRefusedForOneEqualRow,
@@ -46,9 +45,7 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"audit-omits-checks":                  isUnsignedTransferAudited,
 
 	"removed-machine-reaches-lagging-node": isDeclineOfRemovedNodeStored,
-	"expired-tokens-block-token-creation":  isTokenCreationBlockedByRevokedTokens,
 	"daily-limit-overcharges":              isInterruptedRequestCharged,
-	"daily-limit-refund-waits-for-gap":     isRefundBlockedByGap,
 
 	"outcome-unknown-forever":           isAcceptedTransferUnknownInGap,
 	"signed-offers-are-not-recoverable": isLostOfferPaidButUnlisted,

@@ -40,7 +40,7 @@ func isInterruptedRequestCharged(t *testing.T) bool {
 	return client.HasCode(err, client.CodeLimitExceeded)
 }
 
-func isRefundBlockedByGap(t *testing.T) bool {
+func TestRejectionAfterALastingGapRefundsTheDailyLimit(t *testing.T) {
 	testLedger := apitest.NewLedger(t, 2)
 	node := testLedger.Nodes[1]
 	startNextDay(testLedger)
@@ -62,5 +62,5 @@ func isRefundBlockedByGap(t *testing.T) bool {
 	testLedger.StartFromSnapshot(node)
 	node.BackfillStatus.Store(&backfill.Status{IsStalled: true})
 	require.NoError(t, submitUnpayableTransfer())
-	return client.HasCode(submitUnpayableTransfer(), client.CodeLimitExceeded)
+	require.NoError(t, submitUnpayableTransfer())
 }

@@ -1,12 +1,8 @@
 package knownissues
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"os"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -84,16 +80,6 @@ func isUnrelatedExchangeRejectedAfterRevocation(t *testing.T) bool {
 	return commitExchange() == protocol.OutcomeFenced
 }
 
-func isNewTokenUnauthenticatedAtOtherNode(t *testing.T) bool {
-	testLedger := apitest.NewLedgerWithSecondary(t)
-	primary, secondary := testLedger.Nodes[0], testLedger.Nodes[1]
-	clerk := connectWithSecret(secondary, createClerk(t, primary))
-	_, err := clerk.GetNetwork(t.Context())
-	testLedger.SendTokens(primary, secondary)
-	requireValue(clerk.GetNetwork(t.Context()))
-	return client.HasCode(err, client.CodeUnauthenticated)
-}
-
 // In isDeclineUnconfirmedAfterRestore, no node has ever signed the offer.
 func isDeclineUnconfirmedAfterRestore(t *testing.T) bool {
 	testLedger := apitest.NewLedger(t, 1)
@@ -129,21 +115,4 @@ func isDeclineOfRemovedNodeStored(t *testing.T) bool {
 	}
 	primary.Tokens.ImportDeferred(nil) // The current epoch trusts no other node.
 	return primary.Tokens.ListApprovals()[0].Decision == tokenstore.Declined
-}
-
-// isTokenCreationBlockedByRevokedTokens imports the revoked tokens as from another node, which takes one write per part.
-func isTokenCreationBlockedByRevokedTokens(t *testing.T) bool {
-	const maxTokenCount, partRecordCount = 10_000, 1000
-	node := apitest.NewLedgerWithSecondary(t).Nodes[0]
-	var records []any
-	for index := range maxTokenCount {
-		name := "session-" + strconv.Itoa(index)
-		definition := map[string]any{"Hash": protocol.Hash(sha256.Sum256([]byte(name))), "Request": client.TokenRequest{Name: name}}
-		records = append(records, map[string]any{"Definition": definition, "IsRevoked": true})
-	}
-	for part := range slices.Chunk(records, partRecordCount) {
-		require.NoError(t, node.Tokens.ImportState(protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), requireValue(json.Marshal(map[string]any{"Tokens": part}))))
-	}
-	_, err := node.Client.CreateToken(t.Context(), client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeRead}})
-	return client.HasCode(err, client.CodeLimitExceeded)
 }

@@ -150,6 +150,8 @@ func (s *submissionService) confirmDeclineWithPeers(ctx context.Context, id prot
 	switch {
 	case mayPay:
 		return s.describeDeclineOfSentPayment(approval, payment, known)
+	case s.isExpiredUnpaid(payment):
+		return nil
 	case hasOtherApproval && other.IsUsed:
 		return describeLateDecline(other, "not known at this node")
 	case hasOtherApproval:
@@ -168,6 +170,16 @@ func (s *submissionService) confirmDeclineWithPeers(ctx context.Context, id prot
 			id, approval.RequestedBy)
 	}
 	return nil
+}
+
+// isExpiredUnpaid reports whether payment is an offer whose expiry the final ledger has passed without paying its ID. Whether a node
+// has signed it then no longer matters.
+func (s *submissionService) isExpiredUnpaid(payment *protocol.Operation) bool {
+	if !s.isOffer(payment) || payment.ExpiresAtMs >= s.Network.GetSlotTimeMs(s.Store.GetHead().Checkpoint.Slot) || s.hasGapAfter(0) {
+		return false
+	}
+	state, err := s.findState(payment.GetKey())
+	return (err == nil && isUnpaid(state)) || client.HasCode(err, client.CodeNotFound)
 }
 
 // findOtherApproval returns an approval other than that with id under which a node can pay, or may have paid, the ID of payment.

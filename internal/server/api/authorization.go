@@ -52,6 +52,11 @@ func (s *server) authorizeRequest(writer http.ResponseWriter, request *http.Requ
 		problem = describeTokenError(tokenstore.ErrDeferred)
 		s.logDenial(request, nil, problem)
 		return nil, problem
+	case token == nil && strings.EqualFold(scheme, "Bearer") && s.Tokens.MayBeAtPeer(secret):
+		problem = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"this node does not know the token, but another node of the member may have created it and not sent it yet; repeat the request, or use that node")
+		s.logDenial(request, nil, problem)
+		return nil, problem
 	case token == nil || !strings.EqualFold(scheme, "Bearer"):
 		problem = newProblem(http.StatusUnauthorized, client.CodeUnauthenticated, "the Authorization header must be \"Bearer \" and an API token of this node")
 	case !token.IsValid():

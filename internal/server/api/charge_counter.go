@@ -104,7 +104,8 @@ func (c *chargeCounter) countCharges(ctx context.Context) error {
 func (c *chargeCounter) readEntries(position uint64, head statestore.Head) (_ []ledger.Entry, endPosition uint64, _ error) {
 	dayStartSlot := c.Network.GetSlotAt(c.Network.GetSlotTime(head.Checkpoint.Slot).Truncate(limitPeriod))
 	coveredEnd, err := c.Store.FindCoveredEnd(c.Self, position)
-	if gap, isGap := errors.AsType[*statestore.PrunedError](err); isGap && gap.FirstSlot < dayStartSlot {
+	if gap, isGap := errors.AsType[*statestore.PrunedError](err); isGap &&
+		(gap.FirstSlot < dayStartSlot || (c.Node.GetBackfillStatus().IsStalled && c.Tokens.PrepareToSkipGap())) {
 		return nil, gap.FirstPosition, nil
 	} else if err != nil {
 		return nil, 0, err

@@ -13,14 +13,14 @@ import (
 )
 
 // Limits would bound nothing if their token could end or decide payments of any amount. So a token with limits needs the scope
-// approve to affect a payment that it has not requested. See journal/bugs/submit-token-cancels-any-payment.md.
+// decide or approve to affect a payment that it has not requested. See journal/bugs/submit-token-cancels-any-payment.md.
 
 func isRestrictedToOwnPayments(token *tokenstore.Token) bool {
-	return token.HasLimits() && !token.HasScope(client.ScopeApprove)
+	return token.HasLimits() && !token.HasScope(client.ScopeDecide) && !token.HasScope(client.ScopeApprove)
 }
 
 func newOwnershipError(token *tokenstore.Token, format string, arguments ...any) error {
-	return fmt.Errorf("%w: token %q has limits, so it needs the scope approve to %s", tokenstore.ErrForbidden, token.GetName(), fmt.Sprintf(format, arguments...))
+	return fmt.Errorf("%w: token %q has limits, so it needs the scope decide to %s", tokenstore.ErrForbidden, token.GetName(), fmt.Sprintf(format, arguments...))
 }
 
 // listOwnershipErrors returns, by index in operations, the error of each that would affect a payment of another token or member.

@@ -196,3 +196,32 @@ func TestUnknownNameGets404AtNodesWithoutNamedTokens(t *testing.T) {
 		assertCode(t, client.CodeNotFound, runInBackground(revokeToken, func() { ledger.SendTokens(ledger.Nodes[1], ledger.Nodes[0]) }))
 	}
 }
+
+func TestVersion4RevocationNamesWhatAnExpiredApprovalHasAuthorized(t *testing.T) {
+	t.Parallel()
+	ledger, ctx, transfer := newVersion4Ledger(t, 1), t.Context(), newRemittance()
+	node := ledger.AddRestartableNode()
+	advanceTime := func(duration time.Duration) {
+		ledger.AdvanceTime(duration)
+		ledger.CommitOperations()
+	}
+	ledger.CommitOperations(protocoltest.NewPolicy(0, 1, protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 12 * 3600}))
+	payer, approver := connectWithToken(t, node, payerRequest).Client, connectWithToken(t, node, approverRequest).Client
+	pay := func() error { return getError(payer.SubmitTransfer(ctx, transfer, client.Options{})) }
+	approveWithToken(t, node, approver, pay)
+	advanceTime(23*time.Hour + 50*time.Minute)
+	require.NoError(t, pay())
+	ledger.CommitDelayedBatches(ledger.DelayBatches(1))
+	revokeToken := func() error {
+		result := make(chan error, 1)
+		go func() { result <- getError(node.Client.RevokeToken(ctx, "treasurer")) }()
+		ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+		return <-result
+	}
+	advanceTime(20 * time.Minute)
+	restartNode(ledger, node, func() {})
+	require.Empty(t, must(node.Client.ListApprovals(ctx)))
+	require.ErrorContains(t, revokeToken(), transfer.ID+" that it approved", "the store retains the approval for the lifetime of an operation")
+	advanceTime(2 * time.Hour)
+	require.ErrorContains(t, revokeToken(), transfer.ID+", of whose token or approval this node has no record")
+}

@@ -121,10 +121,10 @@ func newDeclinedError(approval Approval) error {
 
 func (s *Store) mergeApprovalLocked(approval Approval) {
 	known, isKnown := s.approvals[approval.ID]
-	if s.isObsolete(approval) {
+	if s.identifyApprover(&approval); s.isObsolete(approval) {
+		s.retainApprovalLocked(approval)
 		return
 	}
-	s.identifyApprover(&approval)
 	merged := approval
 	if isKnown {
 		s.deleteApprovalLocked(known)
@@ -204,8 +204,10 @@ func (s *Store) deleteExpiredApprovalsLocked() {
 	for _, approval := range s.approvals {
 		if s.isObsolete(approval) {
 			s.deleteApprovalLocked(approval)
+			s.retainApprovalLocked(approval)
 		}
 	}
+	maps.DeleteFunc(s.expiredApprovals, func(_ protocol.Hash, approval Approval) bool { return !s.mayHavePendingUse(approval) })
 }
 
 // FindApproval returns the approval with id, or an ErrNotFound.

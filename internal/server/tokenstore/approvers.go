@@ -1,6 +1,7 @@
 package tokenstore
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -32,9 +33,30 @@ func (s *Store) withdrawRevokedDecision(approval Approval) Approval {
 	return approval
 }
 
+// mayHavePendingUse reports whether an operation that was admitted under the obsolete approval can still execute.
+func (s *Store) mayHavePendingUse(approval Approval) bool {
+	return approval.ApproverHash != protocol.Hash{} && (approval.IsUsed || approval.IsUntracked) &&
+		s.config.GetLedgerTime().Before(approval.ExpiresAt.Add(s.config.MaxLifetime+protocol.MaxFinalityLag))
+}
+
+// retainApprovalLocked keeps an obsolete approval for the revocation of its approver, while that can matter.
+func (s *Store) retainApprovalLocked(approval Approval) {
+	if s.mayHavePendingUse(approval) {
+		s.expiredApprovals[approval.ID] = approval
+	}
+}
+
+// listStoredApprovals is ListApprovals, followed by the expired ones that the store retains.
+func (s *Store) listStoredApprovals() []Approval {
+	approvals := s.ListApprovals()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.AppendSeq(approvals, maps.Values(s.expiredApprovals))
+}
+
 // ListApprovalsBy returns the approvals that one of approvers has given, and that no other token has renewed since.
 func (s *Store) ListApprovalsBy(approvers []*Token) []Approval {
-	return slices.DeleteFunc(s.ListApprovals(), func(approval Approval) bool {
+	return slices.DeleteFunc(s.listStoredApprovals(), func(approval Approval) bool {
 		return !slices.ContainsFunc(approvers, func(token *Token) bool { return token.Hash == approval.ApproverHash })
 	})
 }

@@ -111,7 +111,7 @@ func (s *Store) revokeDeferredTokens(name string) {
 	for _, deferred := range s.deferred {
 		for _, record := range deferred.tokens {
 			if record.Definition.Request.Name == name {
-				s.mergeTokensLocked([]tokenRecord{{record.Definition, true}})
+				s.mergeTokensLocked([]tokenRecord{{Definition: record.Definition, IsRevoked: true}})
 			}
 		}
 	}

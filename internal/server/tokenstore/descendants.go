@@ -107,6 +107,6 @@ func (s *Store) recordHolderLocked(sender protocol.PublicKey, records []tokenRec
 
 // DiscardToken durably revokes a token whose secret nobody has received.
 func (s *Store) DiscardToken(token *Token) error {
-	s.mergeState(sharedState{Tokens: []tokenRecord{{token.definition, true}}})
+	s.mergeState(sharedState{Tokens: []tokenRecord{{Definition: token.definition, IsRevoked: true}}})
 	return s.syncFiles()
 }

@@ -46,10 +46,12 @@ func (s *Store) checkExpiry(creator *Token, expiresAt time.Time) error {
 // expiredTokenRetention is how long a store keeps an expired token. It outlasts the token's approvals and pending operations.
 const expiredTokenRetention = 7 * 24 * time.Hour
 
-// isPastRetention reports whether the store deletes a token. No node can revive it, because every valid copy has its expiry.
-func (s *Store) isPastRetention(defined *definition) bool {
-	expiresAt := defined.Request.ExpiresAt
-	return !expiresAt.IsZero() && s.config.GetLedgerTime().Sub(expiresAt) > expiredTokenRetention
+// isPastRetention reports whether a store with tokenCount tokens deletes that of record. No node can revive it, because every valid
+// copy has its expiry, or ApplyLedgerRevocation finds its entry.
+func (s *Store) isPastRetention(record tokenRecord, tokenCount int) bool {
+	isOld := func(instant time.Time) bool { return s.config.GetLedgerTime().Sub(instant) > expiredTokenRetention }
+	expiresAt := record.Definition.Request.ExpiresAt
+	return (!expiresAt.IsZero() && isOld(expiresAt)) || (tokenCount > maxRetainedTokenCount && record.RevocationTime != nil && isOld(*record.RevocationTime))
 }
 
 func (s *Store) deleteUsagesLocked(defined *definition) {
@@ -60,8 +62,10 @@ func (s *Store) deleteUsagesLocked(defined *definition) {
 
 func (s *Store) deleteExpiredTokensLocked() {
 	var remaining map[protocol.Hash]*Token
+	tokenCount := s.CountTokens()
 	for hash, token := range *s.tokensByHash.Load() {
-		if s.isPastRetention(&token.definition) {
+		if s.isPastRetention(token.getRecord(), tokenCount) {
+			tokenCount--
 			if remaining == nil {
 				remaining = maps.Clone(*s.tokensByHash.Load())
 			}

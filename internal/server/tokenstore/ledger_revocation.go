@@ -106,15 +106,17 @@ func (s *Store) FindRevocationTime(ledger Ledger, name string) (_ time.Time, isF
 // ListUnpublishedRevocationIDs returns the ID of each revoked token's entry that ledger lacks. An empty name selects all.
 func (s *Store) ListUnpublishedRevocationIDs(ledger Ledger, name string) (ids []protocol.OperationID, _ error) {
 	for _, token := range *s.tokensByHash.Load() {
-		if !token.IsRevoked() || token.isRevocationFinal.Load() || (name != "" && token.GetName() != name) {
+		if !token.IsRevoked() || token.revocationTime.Load() != nil || (name != "" && token.GetName() != name) {
 			continue
 		}
 		entry, err := ledger.FindEntry(token.computeRevocationID())
 		if err != nil {
 			return nil, err
 		}
-		if token.isRevocationFinal.Store(entry != nil); entry == nil {
+		if entry == nil {
 			ids = append(ids, token.computeRevocationID())
+		} else {
+			token.revocationTime.Store(&entry.Time)
 		}
 	}
 	return ids, nil
@@ -165,7 +167,7 @@ func (s *Store) applyOwnRevocation(token *Token, ledger Ledger, ledgerSize uint6
 	case err != nil:
 		return err
 	case isRevoked:
-		s.mergeState(sharedState{Tokens: []tokenRecord{{token.definition, true}}})
+		s.mergeState(sharedState{Tokens: []tokenRecord{{Definition: token.definition, IsRevoked: true}}})
 		return s.syncFiles()
 	case gapEnd == nil:
 		token.nextNameIndex.Store(nextNameIndex)

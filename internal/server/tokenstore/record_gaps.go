@@ -46,6 +46,8 @@ type RecordGap struct {
 	DescendantsEndTime, ApprovalsEndTime time.Time
 	// AwaitsPeer is set if ApprovalsEndTime results from another node that has not sent its approvals.
 	AwaitsPeer bool
+	// hasApprover is set if one of the tokens can approve. The record of an approval expires, but its transfer can stay reserved.
+	hasApprover bool
 }
 
 // FindRecordGap returns the RecordGap of a revocation of name, whose request began at requestTime. No time exceeds maxEndTime.
@@ -61,6 +63,7 @@ func (s *Store) FindRecordGap(ledger Ledger, name string, requestTime, maxEndTim
 		return time.Time{}
 	}
 	canApprove := func(token *Token) bool { return token.HasScope(client.ScopeApprove) }
+	gap.hasApprover = !selectEndTime(maxEndTime, canApprove).IsZero()
 	ownTime, peerTimes, hasAllReports := s.listRestoreTimes(requestTime)
 	gap.DescendantsEndTime = selectEndTime(slices.MinFunc(append(peerTimes, ownTime), time.Time.Compare), func(token *Token) bool {
 		return !token.isFromThisRun.Load() && token.HasScope(client.ScopeOperate) && (token.HasScope(client.ScopeSubmit) || canApprove(token))
@@ -113,17 +116,13 @@ func findLastRevocationTime(ledger Ledger, tokens []*Token) (lastTime time.Time,
 // MayStemFromGap reports whether a descendant or an approval that the store lacks can have caused payment, which states the
 // named credential and was admitted at or after admissionTime.
 func (s *Store) MayStemFromGap(gap RecordGap, payment *protocol.Operation, credential protocol.Credential, admissionTime time.Time) bool {
-	mayLackApproval := !gap.ApprovalsEndTime.Before(admissionTime)
-	if !mayLackApproval && gap.DescendantsEndTime.Before(admissionTime) {
-		return false
-	}
 	credential.NodeData = ""
 	for _, token := range *s.tokensByHash.Load() {
 		if token.credential == credential {
 			bounds := token.findLimit(payment.Currency)
-			return mayLackApproval && bounds != nil && payment.Amount > bounds.ApprovalThreshold &&
+			return gap.hasApprover && bounds != nil && payment.Amount > bounds.ApprovalThreshold &&
 				!slices.ContainsFunc(s.ListPaymentApprovals(payment.GetKey()), func(approval Approval) bool { return approval.IsUsed })
 		}
 	}
-	return true
+	return !gap.ApprovalsEndTime.Before(admissionTime) || !gap.DescendantsEndTime.Before(admissionTime)
 }

@@ -166,6 +166,20 @@ func (u *usage) applyCharge(charge Charge) {
 	u.spent = max(u.spent, u.paid)
 }
 
+// PrepareToSkipGap reports whether ApplyCharges may pass over entries of the current day that no node supplies. Their payments
+// then stay charged, which needs a usage file that has every charge of the day.
+func (s *Store) PrepareToSkipGap() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isOverwritten || getDay(s.overwriteTime) >= getDay(s.config.GetLedgerTime()) {
+		return false
+	}
+	for _, current := range s.usages {
+		current.offers = nil // The gap may have their exchanges.
+	}
+	return true
+}
+
 // CompleteCount follows ApplyCharges up to a current checkpoint with ledgerSize and the ledger time timeMs.
 func (s *Store) CompleteCount(ledgerSize uint64, timeMs int64) {
 	s.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -17,6 +18,12 @@ const maxPartRecordCount = 16
 type tokenRecord struct {
 	Definition definition
 	IsRevoked  bool
+	// RevocationTime is that of the revocation's ledger entry, if the sender knows it.
+	RevocationTime *time.Time `json:",omitzero"`
+}
+
+func (t *Token) getRecord() tokenRecord {
+	return tokenRecord{t.definition, t.IsRevoked(), t.revocationTime.Load()}
 }
 
 // sharedState is what all nodes of a member converge on. A token only becomes revoked and an approval's
@@ -28,9 +35,9 @@ type sharedState struct {
 }
 
 func (s *Store) captureState() sharedState {
-	state := sharedState{Approvals: s.ListApprovals()}
+	state := sharedState{Approvals: s.listStoredApprovals()}
 	for _, token := range s.ListTokens() {
-		state.Tokens = append(state.Tokens, tokenRecord{token.definition, token.IsRevoked()})
+		state.Tokens = append(state.Tokens, token.getRecord())
 	}
 	return state
 }
@@ -179,7 +186,7 @@ func (s *Store) mergeTokensLocked(records []tokenRecord) {
 	tokens, isChanged := maps.Clone(*s.tokensByHash.Load()), false
 	for _, record := range records {
 		token := tokens[record.Definition.Hash]
-		if token == nil && s.isPastRetention(&record.Definition) {
+		if token == nil && s.isPastRetention(record, len(tokens)+1) {
 			s.deleteUsagesLocked(&record.Definition)
 			continue
 		} else if token == nil {

@@ -40,6 +40,8 @@ type Config struct {
 	GetTime, GetLedgerTime func() time.Time
 	// IsCurrent, unless nil, reports whether those two times agree with the network's.
 	IsCurrent func() bool
+	// MaxLifetime is that of an operation.
+	MaxLifetime time.Duration
 	// CountNodes returns the number of the member's nodes, including removed ones. It decreases only in a replay of the ledger.
 	CountNodes func() int
 	// CountRecentNodes, unless nil, is statestore.Store.CountRecentNodes for the member.
@@ -68,6 +70,8 @@ type Store struct {
 
 	mutex     sync.Mutex
 	approvals map[protocol.Hash]Approval
+	// expiredApprovals are those of named approvers under which an operation can still be pending. They authorize nothing.
+	expiredApprovals map[protocol.Hash]Approval
 	// approvalIDsByPayment indexes approvals by the key of their operation.
 	approvalIDsByPayment map[protocol.OperationKey][]protocol.Hash
 	// waitingCounts is the number of undecided approvals by the hash of their token.
@@ -94,7 +98,8 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, openedAt: time.Now(), approvals: map[protocol.Hash]Approval{}, waitingCounts: map[protocol.Hash]int{}, approvalHolds: map[*Spending][]protocol.Hash{},
 		usages: map[usageKey]*usage{}, importTimes: map[protocol.PublicKey]time.Time{}, peerProofs: map[protocol.PublicKey]protocol.Hash{},
-		peerReports: map[protocol.PublicKey]peerReport{}, deferred: map[protocol.PublicKey]deferredState{}, approvalIDsByPayment: map[protocol.OperationKey][]protocol.Hash{},
+		expiredApprovals: map[protocol.Hash]Approval{}, peerReports: map[protocol.PublicKey]peerReport{},
+		deferred: map[protocol.PublicKey]deferredState{}, approvalIDsByPayment: map[protocol.OperationKey][]protocol.Hash{},
 	}
 	s.root = s.newToken(definition{Hash: hashSecret(config.RootSecret), Request: client.TokenRequest{Name: RootName}})
 	s.root.isRoot = true

@@ -3,7 +3,6 @@ package tokenstore
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"maps"
 	"math"
@@ -19,12 +18,14 @@ import (
 const (
 	// maxTokenCount includes revoked tokens, which are kept so that no node revives them. Creation then fails.
 	maxTokenCount = 10_000
+	// Beyond maxRetainedTokenCount tokens, a store deletes those that the ledger has revoked expiredTokenRetention ago.
+	maxRetainedTokenCount = maxTokenCount / 2
 	// rootTokenReserve is the part of maxTokenCount that only the root token can create, as after the theft of a token with operate.
 	rootTokenReserve = 1000
 	unlimited        = math.MaxUint64
 )
 
-var allScopes = []client.Scope{client.ScopeRead, client.ScopeReadMemos, client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
+var allScopes = []client.Scope{client.ScopeRead, client.ScopeReadMemos, client.ScopeSubmit, client.ScopeDecide, client.ScopeApprove, client.ScopeOperate}
 
 // limit is a client.TokenLimit in minor units.
 type limit struct {
@@ -61,8 +62,8 @@ type Token struct {
 	config      *Config
 	// The first checkedLedgerSize entries have no revocation of the token, and use the first nextNameIndex IDs of its name.
 	checkedLedgerSize, nextNameIndex atomic.Uint64
-	// isRevocationFinal is set once the ledger is known to have the entry that names the token.
-	isRevocationFinal atomic.Bool
+	// revocationTime is that of the ledger's entry that names the token. It is nil until the node has read that entry.
+	revocationTime atomic.Pointer[time.Time]
 	// isSuspended is set while the token's revocation by another node awaits ImportDeferred.
 	isSuspended atomic.Bool
 	// isFromThisRun is set if this process has created the token.
@@ -118,13 +119,16 @@ func checkScopes(creator *Token, request client.TokenRequest) error {
 		if !slices.Contains(allScopes, scope) {
 			return newFieldError("scopes", "%.30q is not one of %v", scope, allScopes)
 		}
-		if !creator.HasScope(scope) {
+		// A creator has no limits, so submit gives it the authority of decide.
+		if !creator.HasScope(scope) && (scope != client.ScopeDecide || !creator.HasScope(client.ScopeSubmit)) {
 			return fmt.Errorf("%w: token %q cannot grant the scope %s, which it does not have", ErrForbidden, creator.GetName(), scope)
 		}
 	}
 	switch {
 	case len(request.Scopes) == 0:
 		return newFieldError("scopes", "expected at least one of %v", allScopes)
+	case slices.Contains(request.Scopes, client.ScopeDecide) && !slices.Contains(request.Scopes, client.ScopeSubmit):
+		return newFieldError("scopes", "the scope decide needs the scope submit")
 	case len(request.Limits) > 0 && (slices.Contains(request.Scopes, client.ScopeOperate) || !slices.Contains(request.Scopes, client.ScopeSubmit)):
 		return newFieldError("limits", "a token with limits needs the scope submit, and cannot have operate, which creates tokens without limits")
 	}
@@ -189,7 +193,7 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 		return client.Token{}, fmt.Errorf("%w: token %q descends from %d named tokens, which is the maximum; create the token with one of those or with the root token",
 			ErrLimitExceeded, creator.GetName(), protocol.MaxTokenAncestorCount)
 	}
-	secret := rand.Text()
+	secret := generateSecret(s.config.GetTime())
 	defined.Hash, defined.CreatedAt, defined.LedgerSize = hashSecret(secret), s.config.GetTime().UTC(), &ledgerSize
 	if !request.ExpiresAt.IsZero() {
 		defined.Hash = hashExpiringSecret(secret)
@@ -218,7 +222,7 @@ func (s *Store) addToken(defined definition) error {
 		return fmt.Errorf("%w: token %q exists; choose another name, or revoke it first", ErrNameConflict, name)
 	}
 	if len(tokens) >= maxTokenCount || (defined.CreatedBy != RootName && len(tokens) >= maxTokenCount-rootTokenReserve) {
-		return fmt.Errorf("%w: the member has %d tokens, including revoked and recently expired ones; the maximum is %d, and only the root token can create the last %d",
+		return fmt.Errorf("%w: the member has %d tokens, including recently revoked or expired ones; the maximum is %d, and only the root token can create the last %d",
 			ErrLimitExceeded, len(tokens), maxTokenCount, rootTokenReserve)
 	}
 	for _, key := range defined.listUsageKeys() {
@@ -239,7 +243,7 @@ func (s *Store) RevokeToken(name string) (client.Token, error) {
 	var latest *Token
 	var revocations []tokenRecord
 	for _, token := range s.ListAffectedTokens(name) {
-		if revocations = append(revocations, tokenRecord{token.definition, true}); token.GetName() == name {
+		if revocations = append(revocations, tokenRecord{Definition: token.definition, IsRevoked: true}); token.GetName() == name {
 			latest = token
 		}
 	}

@@ -135,6 +135,8 @@ func (l *Ledger) runNode(node *Node) {
 	l.checkError(err)
 	node.Endpoint = client.Endpoint{URL: "http://" + listener.Addr().String(), Token: "token-of-" + node.Member}
 	node.Tokens, err = tokenstore.Open(tokenstore.Config{
+		MaxLifetime: time.Duration(l.network.Timing.MaxLifetimeMs) * time.Millisecond,
+
 		FS: vfs.Default, Directory: node.tokensDirectory, RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
 		IdentityKey: sha256.Sum256([]byte(node.tokensDirectory)),
 		CountRecentNodes: func(ledgerSize uint64, since time.Time) int {

@@ -67,7 +67,7 @@ func parseLimitFlags(perPayment, daily, threshold string) (limits []client.Token
 func newTokenCreateCommand(e *environment) *cobra.Command {
 	command := &cobra.Command{Use: "create NAME --scopes LIST", Short: "Create a token, and print its secret once", Args: usage.RequireArguments(1)}
 	flags := command.Flags()
-	scopes := flags.String("scopes", "", "`LIST` of read, read_memos, submit, approve and operate")
+	scopes := flags.String("scopes", "", "`LIST` of read, read_memos, submit, decide, approve and operate")
 	perPayment := flags.String("per-payment", "", "the largest payment, as a `LIST` such as USD=1000,EUR=500; a token with limits cannot pay in other currencies")
 	daily := flags.String("daily", "", "the largest sum per day in UTC, as such a `LIST`")
 	threshold := flags.String("approval-threshold", "", "the largest payment without another token's approval, as such a `LIST`")
