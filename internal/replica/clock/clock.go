@@ -8,6 +8,7 @@
 package clock
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -26,6 +27,8 @@ const (
 	maxInfluence = 250 * time.Millisecond
 	// slewDivisor is the elapsed time per unit of correction.
 	slewDivisor = 20
+	// backwardStepDelay lets the remaining signers connect before observation.computeBackwardStep applies.
+	backwardStepDelay = 5 * time.Second
 )
 
 // ErrStep reports that the node's time is wrong by more than a slew corrects. The driver stops the
@@ -75,6 +78,8 @@ type Clock struct {
 	isAfterLedger bool
 	// isCorroborated is the result of IsCorroborated.
 	isCorroborated bool
+	// aheadAt is the reference time since which observation.computeBackwardStep has returned a step, or zero.
+	aheadAt time.Time
 	// The node's time is the reference time plus a correction, which slews from startCorrection at
 	// slewStartTime to targetCorrection.
 	slewStartTime                     time.Time
@@ -169,7 +174,7 @@ func (c *Clock) StartRun(network *protocol.Network, finalSlot protocol.Slot) {
 		correction, c.trust = network.GetSlotTime(finalSlot).Sub(referenceTime), wallClockOverridden
 	}
 	c.startCorrection, c.targetCorrection = correction, correction
-	c.pendingStep, c.hasSignerOffset = 0, false
+	c.pendingStep, c.hasSignerOffset, c.aheadAt = 0, false, time.Time{}
 }
 
 // Synchronize corrects the node's time by the samples of its live peers, of which only signers count.
@@ -202,6 +207,11 @@ func (c *Clock) Synchronize(network *protocol.Network, self protocol.MemberIndex
 		stepTrust = wallClockConfirmed
 	}
 	step := observed.computeStep(stepTrust)
+	if backwardStep := observed.computeBackwardStep(); backwardStep == 0 || certifiedSlot == 0 {
+		c.aheadAt = time.Time{}
+	} else if c.aheadAt = cmp.Or(c.aheadAt, referenceTime); referenceTime.Sub(c.aheadAt) >= backwardStepDelay {
+		step = min(step, backwardStep)
+	}
 	if isBeforeLedger(network, certifiedSlot, now) {
 		// The certificate is a quorum's report, even if some of its signers no longer report that time.
 		step = max(step, network.GetSlotTime(certifiedSlot).Sub(now))

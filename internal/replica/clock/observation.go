@@ -93,6 +93,15 @@ func (o *observation) computeStep(trust wallClockTrust) time.Duration {
 	return o.applyOverride(step, overrideCount)
 }
 
+// computeBackwardStep returns the step to the latest time that an honest signer shows, if this signer is ahead of that time and a quorum is
+// measured. Otherwise it returns zero. The others follow no forward step of so few, so the quorum would have no common time.
+func (o *observation) computeBackwardStep() time.Duration {
+	if !o.isSigner || len(o.signerOffsets) < o.epoch.Quorum || o.isTimeCorroborated() {
+		return 0
+	}
+	return o.signerOffsets[len(o.signerOffsets)-o.getHonestThreshold()]
+}
+
 // computeSlew returns the offset to slew to, given a slewable step. The target is the signers' median,
 // because an offset of 50 ms already makes batches miss their slot and blocks miss their parents.
 func (o *observation) computeSlew(step time.Duration) time.Duration {

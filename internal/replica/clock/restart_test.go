@@ -63,3 +63,37 @@ func TestSignersThatStartedInAPartitionDoNotFollowALaterForwardStep(t *testing.T
 	c.runFor(10 * time.Second)
 	c.assertNodes(c.nodes, 2*time.Second, 0)
 }
+
+func TestSignerStepsBackOnlyIfItsQuorumHasNoOtherCommonTime(t *testing.T) {
+	const lag = 40 * time.Second
+	for name, test := range map[string]struct {
+		runningCount, expectedStepCount int
+		expectedError                   time.Duration
+	}{
+		"the late signers complete its quorum": {3, 1, -lag},
+		"another signer has its time":          {4, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 4, 0, 0, 0, 0)
+			c.runFor(time.Second)
+			c.certifiedSlot = c.network.GetSlotAt(c.getTrueTime())
+			c.editSamples = func([]clock.Sample) []clock.Sample { return nil }
+			c.runFor(lag + 5*time.Second)
+			setWallOffsets(c.nodes[:2], -lag)
+			for _, node := range c.nodes {
+				node.restartProcess()
+			}
+			c.runFor(5 * time.Second)
+			setWallOffsets(c.nodes[:2], 0)
+			c.nodes = c.nodes[:test.runningCount]
+			c.editSamples = nil
+			c.runFor(6 * time.Second)
+			require.Equal(t, test.expectedStepCount, c.nodes[2].stepCount)
+			require.InDelta(t, test.expectedError, c.nodes[2].getError(), float64(time.Second))
+			for index, node := range c.nodes {
+				require.InDelta(t, test.expectedError, node.getError(), float64(time.Second), "member %d", index)
+				require.True(t, node.IsCorroborated(), "member %d", index)
+			}
+		})
+	}
+}
