@@ -11,6 +11,11 @@
 
 **Result.** In the reproducer, none of nine old connections remains after 25 s.
 
+**A second cause.** In about a third of the runs, the subscriber's latency then stayed at 4 s for good, with new connections. The suspect was the exclusion of failed holders for 30 s, and that was wrong:
+the counters showed one replaced holder, and no delivered block. The outage had put the node into pull mode, in which it subscribes to no blocks. It leaves that mode once at most two certified blocks are missing,
+but the round trips of its requests alone kept more missing. Any outage of 5 s did that to a distant subscriber, also in the simulator.
+A node without a queue in its link or CPU now leaves pull mode after 3 s, and stays with live blocks for 8 s. Its simulated p95 falls from 5 s to 1 s.
+
 **Cost.** A path on which TCP delivers nothing for 9 s loses its datagram session too, until the next handshake.
 
-**Test.** `TestDeadConnectionIsReplacedWhileItsDatagramsWork` discards the segments with a socket filter.
+**Test.** `TestDeadConnectionIsReplacedWhileItsDatagramsWork` discards the segments with a socket filter. `TestDistantNodeReturnsToLiveBlocksAfterAShortOutage` has the second cause.

@@ -13,6 +13,10 @@ const (
 	pullModeHoldTime = 30 * time.Second
 	// It returns earlier if no certificate has arrived for pullModeStallTime, because the quorum may need its vote.
 	pullModeStallTime = 1500 * time.Millisecond
+	// On a long path, the round trips of the requests alone keep certified blocks missing. So a node that shows no queue in its link or
+	// CPU leaves pull mode after pullModeTrialTime, and stays with the broadcast for broadcastTrialTime.
+	pullModeTrialTime  = 3 * time.Second
+	broadcastTrialTime = 8 * time.Second
 	// A link is slow above slowLinkExcessDelay. Large Byzantine blocks on a distant network cause less.
 	slowLinkExcessDelay = 500 * time.Millisecond
 )
@@ -26,6 +30,7 @@ type pullMode struct {
 	missingCount int
 	// certifiedAt is when the last certificate of a missing block arrived.
 	certifiedAt, endedAt, heldUntil time.Time
+	startedAt, broadcastTrialEnd    time.Time
 }
 
 func (f *Fetcher) updatePullMode(now time.Time) {
@@ -42,11 +47,14 @@ func (f *Fetcher) updatePullMode(now time.Time) {
 	}
 	isStalled := now.Sub(m.certifiedAt) >= pullModeStallTime
 	hasCaughtUp := m.missingCount <= caughtUpRootCount && !now.Before(m.heldUntil)
+	hasQueue := m.hasSlowLink || f.queueDelay > 0
 	switch {
 	case m.isActive && (hasCaughtUp || isStalled):
 		m.isActive, m.endedAt = false, now
-	case !m.isActive && !isStalled && m.missingCount >= pullModeRootCount:
-		m.isActive = true
+	case m.isActive && !hasQueue && m.missingCount > caughtUpRootCount && now.Sub(m.startedAt) >= pullModeTrialTime:
+		m.isActive, m.broadcastTrialEnd = false, now.Add(broadcastTrialTime)
+	case !m.isActive && !isStalled && m.missingCount >= pullModeRootCount && (hasQueue || !now.Before(m.broadcastTrialEnd)):
+		m.isActive, m.startedAt = true, now
 		f.statistics.PullModeCount++
 		if now.Sub(m.endedAt) < pullModeHoldTime {
 			m.heldUntil = now.Add(pullModeHoldTime)
