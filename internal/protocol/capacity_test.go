@@ -55,7 +55,7 @@ func TestLimitsDeriveFromTheCapacity(t *testing.T) {
 		require.Equal(t, expected.highest, epoch.GetHighestBlockLimits(genesis.Timing))
 		require.Equal(t, protocol.GrowthRule{
 			BaseLimits:  protocol.BlockLimits{SizeBytes: 1_398_102, OperationCount: 5000, SignatureCount: expected.highest.SignatureCount},
-			QuorumCount: 4, WindowSlots: 28, SupermajorityCount: expected.supermajorityCount, NominalPercent: expected.nominalPercent,
+			QuorumCount: 4, MinQuorumCount: 3, WindowSlots: 28, SupermajorityCount: expected.supermajorityCount, NominalPercent: expected.nominalPercent,
 		}, epoch.GetGrowthRule(genesis.Timing))
 		require.Equal(t, expected.quotaRate, epoch.GetQuotaRate(protocol.DefaultQuotaWeight))
 		require.Equal(t, expected.quotaRate, epoch.GetPeakRate(0))

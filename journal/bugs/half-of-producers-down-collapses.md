@@ -6,20 +6,22 @@
 
 **Causes.**
 
-1. Blocks grow only if more than half of all producers have large blocks, so crashed producers hold the limit at its base.
+1. Blocks grew only if more than half of all producers had large blocks, so crashed producers held the limit at its base.
 2. Admission estimates the backlog as at most three times what blocks show. This one was in the routers.
+3. A node refused a member that was over its byte quota only on the notices of most producers, which half of them cannot be. Its transfers then waited up to 26 s in the simulator, without a refusal.
 
-**Fix.** For the second cause, [a node refuses while its own backlog needs over 6 s](resends-collapse-full-uplink.md). In the simulator, the accepted transfers then have a p99 of 9.6 s.
+**Fix.**
 
-**Left.** The first cause is a rule of validity, so version 4 carries only about half of this load. The reproducer counts a refusal as an infinite latency, and so still fails.
+1. From version 5 on, a majority of the producers with a block in the window suffices, if it is over a third of all. The simulated p99 is then 2.8 s, without refusals.
+2. [A node refuses while its own backlog needs over 6 s](resends-collapse-full-uplink.md). Version 4 thus carries about half of this load, with a p99 of 9.0 s.
+3. The notices of most connected producers suffice, if those are more than can be faulty. The same transfers then wait at most 10 s, and the rest are refused.
 
-**Test.** `TestBlocksOfHalfOfTheProducersCauseRefusals`.
+**The rule gives liars nothing within the fault bound.** Let `n` be the number of producers, `d` of them down and `l` lying. The liars raise the limit if `l > (n - d) / 2`, and so `l + d > n / 2`.
+Where that many signers can be faulty, they [could already raise it](lying-producers-raise-block-limit.md) in version 4. A threshold of all faulty signers plus one would need 34 of 50 producers, and bring this bug back.
 
-## Rule for version 5
+**What failed.** A window of 12 s instead of 5 s beyond one rotation keeps the growth while finality lags. It made attacks under packet loss 5% slower, since those make blocks grow too.
+The third cause first looked like a failure of the rule. The simulator's transfers are mostly unfunded, and so cost eight times their bytes.
 
-In `ComputeGrowthPercent`, let `active` be the number of producers with any block in the window, including an empty one, and `n` the number of producers. The growth is that of the `q`-th largest of their percentages, with
+**Cost.** Each producer applies its share of the byte quota alone, so a member's quota still halves with half of the producers down, to 7.7 MB/s by default.
 
-    q = max((n-1)/3 + 1, min(n/2 + 1, active/2 + 1))
-
-and is zero if `active < q`. Version 4 has `q = n/2 + 1`. The tester built this rule, and measured a worst p99 of 3.3 s without refusals.
-It keeps a third of the producers from raising the limit alone. Where the faulty signers can be more than a third of the producers, the first term must be the number of faulty signers plus one, or they could raise it whenever honest producers are down.
+**Tests.** `TestProducersWithoutARecentBlockPreventGrowthOnlyUpToVersion4`, `TestBlocksOfHalfOfTheProducersCarryTheFullLoadOnVersion5`, `TestBlocksOfHalfOfTheProducersCauseRefusals` and `TestQuotaNoticesOfMostConnectedProducersCauseRefusals`.

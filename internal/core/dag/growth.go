@@ -26,8 +26,8 @@ func (dag *DAG) ComputeGrowthPercent(anchor protocol.Anchor, slot protocol.Slot)
 		sizePercent := limitPercent * int(block.BodySizeBytes) / rule.BaseLimits.SizeBytes
 		operationPercent := limitPercent * int(block.OperationCount) / rule.BaseLimits.OperationCount
 		percent := max(sizePercent, operationPercent) - 100
-		if block.Slot >= minSlot && percent > percents[block.Producer] {
-			percents[block.Producer] = percent
+		if block.Slot >= minSlot {
+			percents[block.Producer] = max(percents[block.Producer], percent)
 		}
 	}
 	for block := dag.GetBlock(anchor.Block); block != nil && block.Slot >= minSlot; block = block.SelectedParent {
@@ -36,11 +36,12 @@ func (dag *DAG) ComputeGrowthPercent(anchor protocol.Anchor, slot protocol.Slot)
 			countBlock(merged)
 		}
 	}
-	if len(percents) < rule.QuorumCount {
+	quorumCount := rule.GetQuorumCount(len(percents))
+	if len(percents) < quorumCount {
 		return 0
 	}
 	sorted := slices.Sorted(maps.Values(percents))
-	growthPercent := sorted[len(sorted)-rule.QuorumCount]
+	growthPercent := sorted[len(sorted)-quorumCount]
 	if index := len(sorted) - rule.SupermajorityCount; rule.SupermajorityCount > 0 && index >= 0 && sorted[index] >= saturatedPercent {
 		growthPercent = max(growthPercent, min(saturatedFactor*(100+sorted[index])-100, rule.NominalPercent))
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 func TestOnlyAMajorityOfRecentProducersRaisesTheBlockLimits(t *testing.T) {
@@ -79,6 +80,40 @@ func TestASupermajorityOfFullBlocksRaisesTheLimitsInOneStep(t *testing.T) {
 		}
 		if actual := f.ComputeGrowthPercent(anchor, 6); actual != test.expectedPercent {
 			t.Errorf("%s: the growth is %d%%, expected %d%%", name, actual, test.expectedPercent)
+		}
+	}
+}
+
+func TestProducersWithoutARecentBlockPreventGrowthOnlyUpToVersion4(t *testing.T) {
+	const producerCount = 9
+	for name, test := range map[string]struct {
+		fullCount, emptyCount            int
+		version4Percent, version5Percent int
+	}{
+		"a majority of all producers":            {5, 4, 100, 100},
+		"all producers that are up":              {4, 0, 0, 100},
+		"a majority of those that are up":        {4, 3, 0, 100},
+		"half of those that are up":              {4, 4, 0, 0},
+		"fewer than a third, with no other ones": {2, 0, 0, 0},
+	} {
+		for version, expectedPercent := range map[uint32]int{protocol.Version4: test.version4Percent, protocol.Version5: test.version5Percent} {
+			genesis := protocoltest.NewFixture(producerCount, producerCount, producerCount).Genesis
+			genesis.Configuration.ProtocolVersion = version
+			rule := protocol.NewNetwork(genesis).GetCurrentEpoch().GetGrowthRule(genesis.Timing)
+			config := makeConfig(makeParameters(3, 10, 20), 100)
+			config.GetGrowthRule = func(uint32) protocol.GrowthRule { return rule }
+			f, parent := newFixture(t, config), "A"
+			var anchor protocol.Anchor
+			for index := range test.fullCount + test.emptyCount {
+				header := f.makeHeader(fmt.Sprint(index+1), protocol.Slot(index+1), parent)
+				if header.Producer = protocol.MemberIndex(index); index < test.fullCount {
+					header.BodySizeBytes = uint32(rule.BaseLimits.SizeBytes)
+				}
+				parent, anchor.Block = getName(f.insertHeader(header)), header.Hash
+			}
+			if actual := f.ComputeGrowthPercent(anchor, producerCount+1); actual != expectedPercent {
+				t.Errorf("%s, version %d: the growth is %d%%, expected %d%%", name, version, actual, expectedPercent)
+			}
 		}
 	}
 }

@@ -52,3 +52,15 @@ func TestReportsNeedMoreProducersThanSignersCanBeFaulty(t *testing.T) {
 		require.Equal(t, testCase.reporterCount > 33, router.history.blockTimeout == maxBlockTimeout, "%s: block timeout", name)
 	}
 }
+
+func TestQuotaNoticesOfMostConnectedProducersCauseRefusals(t *testing.T) {
+	network := protocol.NewNetwork(protocoltest.NewFixture(100, 50, 100).Genesis)
+	for reporterCount, isOverQuota := range map[protocol.MemberIndex]bool{16: false, 17: true} {
+		now := network.GetSlotTime(100)
+		router := &Router{config: RouterConfig{Network: network, Self: 99, Peers: connectedBelow(25)}, epoch: network.GetCurrentEpoch(), history: newProducerHistory(network, now)}
+		for producer := range reporterCount {
+			router.HandleQuotaNotice(now, QuotaNotice{producer, QuotaMessage{Delay: time.Hour}})
+		}
+		require.Equal(t, isOverQuota, router.allowance.OverQuotaUntil.After(now), "%d notices, with 25 of 50 producers down", reporterCount)
+	}
+}

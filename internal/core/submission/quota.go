@@ -292,12 +292,15 @@ func (r *Router) expectsRefusal(now time.Time, producer protocol.MemberIndex, si
 		(noticeAge < quotaNoticeLifetime && state.quotaBytes+noticeAge.Seconds()*r.getQuotaBytesPerSecond() < float64(min(sizeBytes, protocol.MaxBatchSizeBytes)))
 }
 
-// getQuotaEndTime returns until when most producers, and more than can be lying, have reported that the member's quota is low.
+// getQuotaEndTime returns until when most connected producers, and more than can be lying, have reported that the member's quota is low.
 func (r *Router) getQuotaEndTime() time.Time {
-	times := make([]time.Time, len(r.epoch.Producers))
+	times, connectedCount := make([]time.Time, len(r.epoch.Producers)), 0
 	for index, producer := range r.epoch.Producers {
 		times[index] = r.history.getState(producer).lowQuotaUntil
+		if _, isConnected := r.getOneWayDelay(producer); isConnected {
+			connectedCount++
+		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	return times[min((len(times)-1)/2, len(times)-1-r.countFaultyProducers())]
+	return times[len(times)-1-max(connectedCount/2, r.countFaultyProducers())]
 }

@@ -48,11 +48,30 @@ func TestProducerThatFillsItsUplinkGetsRefusals(t *testing.T) {
 	requireRefusalsWithoutCollapse(t, config, 200)
 }
 
+func newHalfOfProducersDownConfig(version uint32) Config {
+	config := newWANConfig(7, 4, 7, 35*time.Second, Fault{Kind: FaultPowerLoss, At: time.Second, Duration: forever, Members: []protocol.MemberIndex{0, 1}})
+	config.ProtocolVersion = version
+	config.Overload = Overload{At: 5 * time.Second, Duration: 20 * time.Second, Members: listMemberRange(2, 5), TransfersPerSecond: 8000}
+	return config
+}
+
 func TestBlocksOfHalfOfTheProducersCauseRefusals(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	config := newWANConfig(7, 4, 7, 35*time.Second, Fault{Kind: FaultPowerLoss, At: time.Second, Duration: forever, Members: []protocol.MemberIndex{0, 1}})
-	config.ProtocolVersion = 4
-	config.Overload = Overload{At: 5 * time.Second, Duration: 20 * time.Second, Members: listMemberRange(2, 5), TransfersPerSecond: 8000}
-	requireRefusalsWithoutCollapse(t, config, 3000)
+	requireRefusalsWithoutCollapse(t, newHalfOfProducersDownConfig(protocol.Version4), 3000)
+}
+
+func TestBlocksOfHalfOfTheProducersCarryTheFullLoadOnVersion5(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	config := newHalfOfProducersDownConfig(protocol.Version5)
+	config.MemoSizeBytes = overloadMemoSizeBytes
+	config.AdjustGenesis = func(genesis *protocol.Genesis) { // The ledger rejects most simulated transfers, which multiplies their cost in the byte quota.
+		for member := range genesis.Configuration.Members {
+			genesis.Configuration.Members[member].QuotaWeight = 8 * protocol.DefaultQuotaWeight
+		}
+	}
+	result := runWithinPromisedLatency(t, config)
+	t.Logf("the p99 is %s", result.GetLatency(990, 0, forever))
+	require.Zero(t, countBetween(result.RefusalTimes, config.Overload.At, forever), "refusals")
 }
