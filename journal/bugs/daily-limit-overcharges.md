@@ -16,3 +16,6 @@ An offer without a credential is not listed, because the count does not see its 
 **Left.** A request during which the node crashes, and a cancellation at another node, stay counted for the day. So do the payments [in a lasting gap](daily-limit-refund-waits-for-gap.md).
 
 **Test.** `TestOfferThatExpiresUnusedReturnsItsAmount`.
+
+**Considered for the crash, and not built.** The usage file could list the amounts of requests in progress, and a restart could lower the sum to what the ledger and the outbox show. That bound is too low if the outbox has lost records,
+or if the last request straddled midnight. A wrong refund would let a token exceed its limit, whereas the present error only refuses.

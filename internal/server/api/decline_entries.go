@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
@@ -34,8 +35,12 @@ func (s *submissionService) publishDecline(ctx context.Context, id protocol.Hash
 	return result.State, result.Err == nil && result.Status.IsTerminal()
 }
 
+// hasEqualContent ignores the header of the message that carried a payment.
 func (s *submissionService) hasEqualContent(left, right *protocol.Operation) bool {
-	return bytes.Equal(s.encodeContent(left), s.encodeContent(right))
+	encodePayment := func(operation *protocol.Operation) []byte {
+		return outbox.EncodeContent(operation, []byte(paymentfile.ComputeMemoDigest("", string(s.openMemoOrEnvelope(operation)))))
+	}
+	return bytes.Equal(encodePayment(left), encodePayment(right))
 }
 
 // listDeclineRefusals returns, by index in operations, the error of each declined payment whose ID is cancelled. Its repeat thus

@@ -108,6 +108,9 @@ func (s *revocationService) publishRevocationAtHead(ctx context.Context, name st
 			"token %q is revoked at this node, but its pending payments may still pay, and the member's other nodes may still accept it: %v; "+
 				"repeat the request here or at another node of the member", name, err)
 	}
+	if s.isRemoved() {
+		return s.checkRemovedMemberHasOneNode(name)
+	}
 	if s.isOnlyNode() {
 		if s.canPublishRevocations() {
 			// The revocation holds without the entry, and republishRevocations retries.
@@ -120,6 +123,17 @@ func (s *revocationService) publishRevocationAtHead(ctx context.Context, name st
 			"token %q is revoked at this node, but the member's other nodes may still accept it: %v; repeat the request, or send it to each of them", name, err)
 	}
 	return nil
+}
+
+// checkRemovedMemberHasOneNode fails permanently if the member had another node at its removal. It can write no entry, and its
+// nodes no longer exchange tokens.
+func (s *revocationService) checkRemovedMemberHasOneNode(name string) error {
+	deactivationTime := time.UnixMilli(s.Store.GetHead().Governance.GetMemberTimes(s.Self).SuspendedAtMs)
+	if s.Store.CountRecentNodes(s.Network, s.Self, 0, deactivationTime) == 1 {
+		return nil
+	}
+	return newProblem(http.StatusForbidden, client.CodeKeyNotAuthorized,
+		"token %q is revoked at this node and nothing can pay, but a removed member cannot tell its other nodes; send this request once to each of them, which respond alike", name)
 }
 
 // checkNameIsReusable refuses a new token while an earlier revocation of its name, which would end it too, is in transit.

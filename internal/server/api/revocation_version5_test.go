@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
@@ -224,4 +226,20 @@ func TestVersion4RevocationNamesWhatAnExpiredApprovalHasAuthorized(t *testing.T)
 	require.ErrorContains(t, revokeToken(), transfer.ID+" that it approved", "the store retains the approval for the lifetime of an operation")
 	advanceTime(2 * time.Hour)
 	require.ErrorContains(t, revokeToken(), transfer.ID+", of whose token or approval this node has no record")
+}
+
+func TestRemovedMemberWithASecondaryGetsAPermanentResponse(t *testing.T) {
+	t.Parallel()
+	ledger := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewFixture(5, 4, 4))
+	node := ledger.Nodes[0]
+	clerk := connectWithToken(t, node, clerkRequest).Client
+	change := &governance.Change{Remove: []string{node.Member}, Roles: []governance.Roles{{Member: "member-004", IsProducer: true, IsSigner: true}}}
+	for _, actionType := range []governance.ActionType{governance.ActionPropose, governance.ActionReady} {
+		for _, member := range []protocol.MemberIndex{4, 1, 2, 3} {
+			ledger.CommitOperations(governance.Action{Type: actionType, Change: change}.BuildOperation(member, uuid.New(), 0))
+		}
+	}
+	assertCode(t, client.CodeKeyNotAuthorized, getError(node.Client.RevokeToken(t.Context(), "clerk")))
+	assertCode(t, client.CodeUnauthenticated, getError(clerk.GetNetwork(t.Context())))
+	assertCode(t, client.CodeNotFound, getError(node.Client.RevokeToken(t.Context(), "mistyped")))
 }

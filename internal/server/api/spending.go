@@ -140,16 +140,20 @@ func (s *submissionService) describePayment(operation *protocol.Operation) token
 	if !isOwnPayment(s.Self, operation) {
 		return tokenstore.Payment{}
 	}
-	return tokenstore.Payment{Amount: operation.Amount, Currency: operation.Currency, Operation: operation, EncodeContent: s.encodeContent}
+	return tokenstore.Payment{Amount: operation.Amount, Currency: operation.Currency, Operation: operation, EncodeContent: s.encodeContent, IsSamePayment: s.hasEqualContent}
 }
 
 // encodeContent leaves out what differs between repeats: the expiry, signatures, proofs and the memo's encryption.
 func (s *submissionService) encodeContent(operation *protocol.Operation) []byte {
+	return outbox.EncodeContent(operation, s.openMemoOrEnvelope(operation))
+}
+
+func (s *submissionService) openMemoOrEnvelope(operation *protocol.Operation) []byte {
 	plaintext, err := s.Keyring.Open(operation)
 	if err != nil {
-		plaintext = operation.Memo
+		return operation.Memo
 	}
-	return outbox.EncodeContent(operation, plaintext)
+	return plaintext
 }
 
 // describeOffer returns what the counter leg of exchange takes from the member. Each expiry makes another offer.

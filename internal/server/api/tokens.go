@@ -161,7 +161,7 @@ func (s *server) revokeUnknownName(request *http.Request, name string, notFound 
 		return notFound
 	case err == nil:
 		return fmt.Errorf("%w at this node; if it existed, it has now ended with its pending payments", notFound)
-	case s.Tokens.MayLackPeerState() || !s.Tokens.HasHeardEveryPeer(tokenLeaseDuration):
+	case !s.isRemoved() && (s.Tokens.MayLackPeerState() || !s.Tokens.HasHeardEveryPeer(tokenLeaseDuration)):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v at this node, but another node of the member may have it: %v", notFound, err)
 	}
 	return fmt.Errorf("%w at this node; if it existed: %s", notFound, err.Error())

@@ -19,6 +19,8 @@ const (
 	approvalLifetime = 24 * time.Hour
 	// maxWaitingApprovalCount bounds the undecided approvals of one token. A further payment is refused without one.
 	maxWaitingApprovalCount = 1000
+	// maxComparedApprovalCount bounds the approvals of one ID whose memos one payment decrypts.
+	maxComparedApprovalCount = 4
 )
 
 // Decision is the status of an approval. When nodes disagree, the higher value wins.
@@ -77,8 +79,24 @@ func (t *Token) ComputePaymentID(payment Payment) protocol.Hash {
 	return protocol.Hash(hasher.Sum(nil))
 }
 
-// findApprovalID is ComputePaymentID, unless release 0.2.0, whose IDs omit the label, has stored the approval of payment.
+// findApprovalID is findExactApprovalID, unless that is unknown and token has requested the same payment in another message.
 func (s *Store) findApprovalID(token *Token, payment Payment) protocol.Hash {
+	id := s.findExactApprovalID(token, payment)
+	if _, err := s.FindApproval(id); err == nil || payment.IsSamePayment == nil {
+		return id
+	}
+	others := slices.DeleteFunc(s.ListPaymentApprovals(payment.Operation.GetKey()), func(other Approval) bool { return other.TokenHash != token.Hash })
+	slices.SortStableFunc(others, func(left, right Approval) int { return cmp.Compare(right.Decision, left.Decision) })
+	for _, other := range others[:min(len(others), maxComparedApprovalCount)] {
+		if operation, err := codec.Decode(other.EncodedOperation, protocol.ReadOperation); err == nil && payment.IsSamePayment(&operation, payment.Operation) {
+			return other.ID
+		}
+	}
+	return id
+}
+
+// findExactApprovalID is ComputePaymentID, unless release 0.2.0, whose IDs omit the label, has stored the approval of payment.
+func (s *Store) findExactApprovalID(token *Token, payment Payment) protocol.Hash {
 	id, label := token.ComputePaymentID(payment), payment.Operation.Extensions.GetValue(protocol.ExtensionLabel)
 	if _, err := s.FindApproval(id); err == nil || len(label) == 0 {
 		return id

@@ -16,6 +16,8 @@ type Payment struct {
 	Operation *protocol.Operation
 	// EncodeContent returns bytes that are equal for a request and its repeats, and for nothing else.
 	EncodeContent func(*protocol.Operation) []byte
+	// IsSamePayment, unless nil, reports whether two operations differ only in the header of the message that carried them.
+	IsSamePayment func(left, right *protocol.Operation) bool
 	// Offer is set for a counter leg whose exchange must state the token's credential, so that the ledger shows its use.
 	Offer Offer
 
