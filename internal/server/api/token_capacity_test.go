@@ -12,7 +12,7 @@ import (
 
 func TestQuotaThatOneTokenExhaustsRefusesNoSmallLoadOfAnother(t *testing.T) {
 	t.Parallel()
-	const heavyCount, maxLightCount = 200, 50
+	heavyCount := 400
 	ledger, ctx := apitest.NewLedger(t, 1), t.Context()
 	node := ledger.Nodes[0]
 	heavy := connectWithToken(t, node, client.TokenRequest{Name: "heavy", Scopes: clerkRequest.Scopes}).Client
@@ -27,13 +27,15 @@ func TestQuotaThatOneTokenExhaustsRefusesNoSmallLoadOfAnother(t *testing.T) {
 		return getError(payer.SubmitTransfer(ctx, newTransfer("1"), client.Options{}))
 	}
 
-	assertCode(t, client.CodeOverloaded, pay(heavy))
+	for ; pay(heavy) == nil; heavyCount++ { // The notices take effect asynchronously.
+		require.Less(t, heavyCount, client.MaxBulkTransferCount)
+	}
 	require.NoError(t, pay(light))
 	batch := ledger.SignBatch(protocoltest.NewTransfer(1, 0, 1, 5, 0))
 	require.NoError(t, getFirstError(light.SubmitBatch(ctx, client.SignedBatch{Encoded: batch.Encoded}, client.Options{})))
 	lightCount := 2
 	for ; pay(light) == nil; lightCount++ {
-		require.LessOrEqual(t, lightCount, maxLightCount, "the reserve is a quarter of the heaviest token's load")
+		require.LessOrEqual(t, lightCount, heavyCount/4+1, "the reserve is a quarter of the heaviest token's load")
 	}
 	assertCode(t, client.CodeOverloaded, pay(heavy))
 }
