@@ -12,7 +12,7 @@ import (
 )
 
 func TestRequestThatStoredATransactionIsNoPermanentRefusal(t *testing.T) {
-	for _, status := range []int{http.StatusConflict, http.StatusUnprocessableEntity} {
+	for _, status := range []int{http.StatusConflict, http.StatusUnprocessableEntity, http.StatusForbidden, http.StatusUnauthorized, http.StatusTooManyRequests} {
 		for isRepeat, expectedStatus := range map[bool]int{false: http.StatusServiceUnavailable, true: status} {
 			results := []paymentfile.Result{{Status: client.StatusFinal, IsRepeat: isRepeat}, {Status: paymentfile.StatusRefused}, {Status: paymentfile.StatusUnsent}}
 			_, err := new(server).checkMessageResults(results, &client.Problem{Status: status}, errors.New("the stage end was refused"))

@@ -205,7 +205,7 @@ func (s *submissionService) checkMessageResults(results []paymentfile.Result, re
 	}
 	cause, _ := errors.AsType[*client.Problem](sendErr)
 	problem := *cmp.Or(cause, refusal, newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", sendErr))
-	if hasSent && (problem.Status == http.StatusConflict || problem.Status == http.StatusUnprocessableEntity) { // Those mean that the request sent nothing.
+	if hasSent && problem.Status < http.StatusInternalServerError { // Clients take a 4xx to mean that the request sent nothing.
 		problem = *newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%s", problem.Detail)
 	}
 	problem.Detail = fmt.Sprintf("%d of %d transactions are known to be stored, and a repeat of the message pays none twice: %s", storedCount, len(results), problem.Detail)
