@@ -28,22 +28,41 @@ type handshakeSet struct {
 	mutex        sync.Mutex
 	handshakes   []*pendingHandshake // Oldest first.
 	countsByHost map[netip.Addr]int
+	// semaphores lets one handshake of each host in countsByHost wait for the rate limit.
+	semaphores map[netip.Addr]chan struct{}
 }
 
 func newHandshakeSet(maxCount int) *handshakeSet {
-	return &handshakeSet{maxCount: maxCount, countsByHost: map[netip.Addr]int{}}
+	return &handshakeSet{maxCount: maxCount, countsByHost: map[netip.Addr]int{}, semaphores: map[netip.Addr]chan struct{}{}}
 }
 
-func (s *handshakeSet) addHandshake(added *pendingHandshake) {
+// addAndWait adds a handshake, and waits for limiter. Hosts take turns, so a flood from one delays no other.
+func (s *handshakeSet) addAndWait(ctx context.Context, added *pendingHandshake, limiter *rate.Limiter) error {
+	semaphore := s.addHandshake(added)
+	select {
+	case semaphore <- struct{}{}:
+		defer func() { <-semaphore }()
+		return limiter.Wait(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// addHandshake returns the semaphore of the host of added.
+func (s *handshakeSet) addHandshake(added *pendingHandshake) (semaphore chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.handshakes = append(s.handshakes, added)
-	s.countsByHost[added.host]++
+	if s.countsByHost[added.host]++; s.countsByHost[added.host] == 1 {
+		s.semaphores[added.host] = make(chan struct{}, 1)
+	}
+	semaphore = s.semaphores[added.host]
 	if len(s.handshakes) > s.maxCount {
 		evicted := slices.MaxFunc(s.handshakes, func(left, right *pendingHandshake) int { return s.countsByHost[left.host] - s.countsByHost[right.host] })
 		s.removeHandshakeLocked(evicted)
 		evicted.cancel()
 	}
+	return semaphore
 }
 
 func (s *handshakeSet) removeHandshake(removed *pendingHandshake) {
@@ -61,6 +80,7 @@ func (s *handshakeSet) removeHandshakeLocked(removed *pendingHandshake) {
 	s.countsByHost[removed.host]--
 	if s.countsByHost[removed.host] == 0 {
 		delete(s.countsByHost, removed.host)
+		delete(s.semaphores, removed.host)
 	}
 }
 
@@ -86,8 +106,7 @@ func (t *Transport) acceptConnections() {
 		tlsConfig := t.tlsConfig.Clone()
 		tlsConfig.GetConfigForClient = func(clientHello *tls.ClientHelloInfo) (*tls.Config, error) {
 			silent.removeHandshake(pending)
-			started.addHandshake(pending)
-			return nil, limiter.Wait(clientHello.Context())
+			return nil, started.addAndWait(clientHello.Context(), pending, limiter)
 		}
 		t.goroutines.Go(func() {
 			defer cancel()

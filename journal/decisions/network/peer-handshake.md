@@ -20,8 +20,8 @@ members behind one address, and every lab network on loopback.
 
 Now nothing waits to be accepted. Overflow closes the oldest pending connection of the host with the most. Connections without a
 ClientHello have their own set, and take nothing from the rate limit, which exists to bound signatures. The set of started
-handshakes exceeds the 1,280 connections of a producer among 1,000 members, so its restart evicts no honest peer. A host that
-floods complete ClientHellos still competes with peers for that rate limit.
+handshakes exceeds the 1,280 connections of a producer among 1,000 members, so its restart evicts no honest peer. Hosts
+[take turns](../../bugs/api-and-handshake-floods.md) at that rate limit.
 
 ## DNS
 
