@@ -125,7 +125,7 @@ class Cluster:
         balances_file.write_text("member,account,currency,balance\n" + "".join(rows))
         self.partitions = self.plan_partitions()
         faults_file.write_text(json.dumps(self.partitions + self.plan_degradations()))
-        flags = ["--seed", random.SystemRandom().getrandbits(40), "--nodes", self.member_count, "--secondaries", options.secondaries, "--balances", balances_file, "--protocol-version", 4 if options.version == "4" else 3]
+        flags = ["--seed", random.SystemRandom().getrandbits(40), "--nodes", self.member_count, "--secondaries", options.secondaries, "--balances", balances_file, "--protocol-version", options.genesis_version]
         flags += ["--signers", self.signer_count, "--producers", self.signer_count]
         if options.timing != "default" or options.governance or options.third_nodes:
             self.start_devnet(*flags)
@@ -183,7 +183,7 @@ class Cluster:
         genesis = json.loads(Path(self.devnet.genesis_file).read_text())
         for section in genesis["timing"], genesis["configuration"]["parameters"]:
             section.update({name: value for name, value in TIMINGS[self.options.timing].items() if name in section})
-        genesis["timing"] |= SHORT_ARCHIVE if self.options.timing != "default" and self.options.version == "4" else {}
+        genesis["timing"] |= SHORT_ARCHIVE if self.options.timing != "default" and self.options.genesis_version >= 4 else {}
         genesis["start_time"] = format_time(time.time())
         Path(self.devnet.genesis_file).write_text(json.dumps(genesis))
         for node in range(self.node_count):

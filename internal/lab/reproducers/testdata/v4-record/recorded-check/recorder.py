@@ -72,7 +72,7 @@ class Recorder:
     def __init__(self, cluster):
         self.cluster, self.send_request = cluster, cluster.send_request
         self.is_loading = self.is_streaming = True
-        self.is_version_4 = cluster.options.version == "4"
+        self.is_version_4 = cluster.options.genesis_version >= 4
         self.max_lifetime_s = json.loads(open(cluster.devnet.genesis_file).read())["timing"]["max_lifetime_ms"] / 1000
         self.tokens, self.max_ledger_size = defaultdict(list), 0
         self.suspended_members, self.removed_nodes = ([1] + [cluster.member_count - 1] * ("remove" not in cluster.options.governance)) * ("suspend" in cluster.options.governance), []
@@ -446,11 +446,12 @@ class Recorder:
                     list(pool.map(lambda member: self.run_governance_command(member, "propose", *flags), voters[:2]))
                     time.sleep(0.2)
 
-    def activate_version_4(self):
-        time.sleep(self.cluster.options.duration * (0.3 if self.cluster.options.version == "activate" else 0.1))
+    def activate_next_version(self):
+        time.sleep(self.cluster.options.duration * (0.3 if self.cluster.options.version != "upgrade" else 0.1))
         for node in random.sample(range(self.cluster.node_count), self.cluster.node_count) * (self.cluster.options.version == "upgrade"):
             self.cluster.upgrade_node(node)
-        self.is_version_4 = bool(self.enact_change(["--protocol-version", 4], lambda network: network["protocol_version"] == 4))
+        version = self.cluster.options.genesis_version + 1
+        self.is_version_4 |= bool(self.enact_change(["--protocol-version", version], lambda network: network["protocol_version"] == version))
 
     def suspend_and_reinstate(self):
         """A member with an isolated node has operations that stay pending until after its reinstatement."""
@@ -552,7 +553,7 @@ class Recorder:
         consumers = ([(cluster.get_member(node), [node]) for node in range(cluster.node_count)] + [(member, cluster.list_nodes(member), "latest", True) for member in cluster.members_by_load[:3]]
                      + [(1, list(range(cluster.node_count)))])
         streams = [threading.Thread(target=self.consume_events, args=consumer, daemon=True) for consumer in consumers]
-        tasks = [(self.activate_version_4,)] * (cluster.options.version in ("activate", "upgrade")) + [(self.change_keys, member) for member in cluster.members_by_load[:3]]
+        tasks = [(self.activate_next_version,)] * (cluster.options.version in ("activate", "activate-5", "upgrade")) + [(self.change_keys, member) for member in cluster.members_by_load[:3]]
         tasks += [(self.remove_member,)] * ("remove" in cluster.options.governance)
         threads += [threading.Thread(target=task[0], args=task[1:], daemon=True) for task in tasks]
         for thread in threads + streams:

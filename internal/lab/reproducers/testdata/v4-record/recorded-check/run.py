@@ -16,6 +16,7 @@ from cluster import TIMINGS, Cluster, require  # noqa: E402
 from recorder import Recorder  # noqa: E402
 
 DEFAULT_FAULTS = "kill,kill,terminate,pause,pause,power-loss,wipe,rollback,restore,partition"
+GENESIS_VERSIONS = {"3": 3, "4": 4, "5": 5, "activate": 3, "activate-5": 4, "upgrade": 3}
 
 
 def split_names(text):
@@ -30,7 +31,7 @@ def parse_options():
     parser.add_argument("--third-nodes", type=int, default=0, help="that many of the members with a secondary node run a further one")
     parser.add_argument("--subscribers", type=int, default=2, help="the last members neither sign nor produce")
     parser.add_argument("--network", choices=["lan", "wan", "harsh"], default="lan")
-    parser.add_argument("--version", choices=["3", "4", "activate", "upgrade"], default="4", help="protocol version; activate starts on 3; upgrade also starts with the programs of LINDQVIST_PREVIOUS_BIN")
+    parser.add_argument("--version", choices=list(GENESIS_VERSIONS), default="5", help="protocol version; activate starts on 3, and activate-5 on 4; upgrade also starts with the programs of LINDQVIST_PREVIOUS_BIN")
     parser.add_argument("--timing", choices=TIMINGS, default="default", help="short: snapshots and pruning; short-window: also a lifetime and a duplicate window of 40 s; double-window: of 30 s and 62 s")
     parser.add_argument("--faults", type=split_names, default=DEFAULT_FAULTS, help=f"{DEFAULT_FAULTS} by default; also isolate, state-loss, outbox-loss, stall, degrade, lie and outage")
     parser.add_argument("--governance", type=split_names, default="", help="any of suspend, keys, promote, roles and remove")
@@ -46,6 +47,7 @@ def parse_options():
     parser.add_argument("--plant", action="store_true", help="also verify that planted violations are detected")
     parser.add_argument("--examples", type=int, default=2, help="violations to print for each rule")
     options = parser.parse_args()
+    options.genesis_version = GENESIS_VERSIONS[options.version]
     options.faults = [] if options.control else options.faults
     return options
 
