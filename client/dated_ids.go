@@ -12,6 +12,12 @@ import (
 // NewID returns a random UUID of version 7, which holds the current time. Store it before the first request, and use it in every repeat.
 func NewID() string { return protocol.NewDatedID().String() }
 
+// NewID is the package's NewID with the IDSuffix of n. A node that lacks the history from before protocol version 4 accepts only such an ID.
+func (n *Network) NewID() string {
+	id := NewID()
+	return id[:len(id)-min(len(n.IDSuffix), protocol.IDSuffixLength)] + n.IDSuffix
+}
+
 // ErrUndatedID means that a batch was not sent to a failover node, because one of its IDs may be older than the ledger's
 // duplicate window. A faulty node could have such an ID paid again. The member's own node takes any ID.
 var ErrUndatedID = errors.New("another member's node gets only recent UUIDs of version 7, such as those of NewID")

@@ -15,6 +15,7 @@ type Network struct {
 	DefaultLifetimeMs   int64      `json:"default_lifetime_ms"`
 	MaxLifetimeMs       int64      `json:"max_lifetime_ms"`
 	DuplicateWindowMs   int64      `json:"duplicate_window_ms"`
+	IDSuffix            string     `json:"id_suffix,omitzero" doc:"Set on a ledger that started before protocol version 4. A node that lacks the history of that time accepts only UUIDs of version 7 that end with these hexadecimal digits."`
 	Reference           Checkpoint `json:"reference" doc:"The latest checkpoint. A signed batch cites its block and slot."`
 }
 

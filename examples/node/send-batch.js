@@ -1,7 +1,7 @@
 // Signs the transfers of a JSON file as one batch, submits it and waits until it is final.
 // Usage: LINDQVIST_API_URL=... LINDQVIST_API_TOKEN=... node send-batch.js PAYMENT_KEY_FILE TRANSFERS_FILE
-// Give another member's node only UUIDs of version 7 from the last 11 hours, since a faulty producer could have an older ID paid again.
-// With those, or at your own node, a second run is safe: each ID has one outcome. To retry a rejected or expired transfer, replace its id by its retry_id.
+// Another member's node takes only UUIDs of version 7 from the last 11 hours, and before protocol version 5 you must not give it others.
+// A second run is safe: each ID has one outcome. To retry a rejected or expired transfer, replace its id by its retry_id.
 import { createPrivateKey } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { setTimeout } from "node:timers/promises";

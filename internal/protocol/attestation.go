@@ -8,7 +8,8 @@ import (
 )
 
 // From protocol version 5 on, a batch can carry the attestation of a node of its member that the member's history has none of its IDs,
-// or only entries that execution still remembers. See journal/decisions/payments/attested-ids.md.
+// or only entries that execution still remembers, and confirms the totals that its returns state.
+// See journal/decisions/payments/attested-ids.md.
 
 // The markers precede the extensions of a batch. In earlier protocol versions they are invalid operation counts,
 // and so large that no batch with an excess of operations has them.

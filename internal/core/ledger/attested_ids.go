@@ -7,7 +7,8 @@ import (
 )
 
 // Execution forgets an ID after the duplicate window. From protocol version 5 on, an ID that can have a forgotten entry therefore gets
-// a position only in a batch that a node of its member has attested. See journal/decisions/payments/attested-ids.md.
+// a position only in a batch that a node of its member has attested. So does a return that states an evicted total.
+// See journal/decisions/payments/attested-ids.md.
 
 // GetRememberedTimeMs returns the ledger time from which execution remembers each entry for as long as operation, in a batch
 // that cites reference, can get a position.
@@ -43,10 +44,20 @@ func mayHaveForgottenEntry(network *protocol.Network, configuration *protocol.Co
 	})
 }
 
-// MayHaveForgottenEntries reports whether batch has an ID that can have an entry which execution does not find.
-func MayHaveForgottenEntries(network *protocol.Network, configuration *protocol.Configuration, batch *protocol.Batch) bool {
+// needsAttestation reports whether only the history of its member can verify operation: its ID, or the total that a return states.
+func needsAttestation(network *protocol.Network, configuration *protocol.Configuration, reference protocol.Reference, operation *protocol.Operation) bool {
+	return StatesReturnedTotal(operation) || mayHaveForgottenEntry(network, configuration, reference, operation)
+}
+
+// StatesReturnedTotal reports whether operation is a return whose earlier total execution may take on trust.
+func StatesReturnedTotal(operation *protocol.Operation) bool {
+	return operation.Kind == protocol.KindReturn && operation.Extensions.GetValue(protocol.ExtensionReturnedTotal) != nil
+}
+
+// NeedsAttestation reports whether batch has an operation that only the history of its member can verify.
+func NeedsAttestation(network *protocol.Network, configuration *protocol.Configuration, batch *protocol.Batch) bool {
 	for index := range batch.Operations {
-		if mayHaveForgottenEntry(network, configuration, batch.Reference, &batch.Operations[index]) {
+		if needsAttestation(network, configuration, batch.Reference, &batch.Operations[index]) {
 			return true
 		}
 	}
@@ -56,10 +67,10 @@ func MayHaveForgottenEntries(network *protocol.Network, configuration *protocol.
 // LacksAttestation reports whether the chain block after s gives an operation of batch no position for lack of an attestation.
 func (s *Summary) LacksAttestation(network *protocol.Network, batch *protocol.Batch) bool {
 	return s.Configuration.IsVersion5() && network.GetSlotTimeMs(batch.Reference.Slot) > s.getVersion4EndMs(network) &&
-		!batch.IsAttestedIn(s.Configuration) && MayHaveForgottenEntries(network, s.Configuration, batch)
+		!batch.IsAttestedIn(s.Configuration) && NeedsAttestation(network, s.Configuration, batch)
 }
 
-// permitsForgottenIDs reports whether the executing batch may have IDs for which mayHaveForgottenEntry holds.
-func (e *execution) permitsForgottenIDs(batch *protocol.Batch) bool {
+// isTrustedBatch reports whether the executing batch may have operations for which needsAttestation holds.
+func (e *execution) isTrustedBatch(batch *protocol.Batch) bool {
 	return !e.layer.Configuration.IsVersion5() || e.citesVersion4() || batch.IsAttestedIn(e.layer.Configuration)
 }

@@ -128,6 +128,6 @@ func TestBatchOfVersion4NeedsNoAttestationAfterTheActivation(t *testing.T) {
 		require.False(t, chain.State.GetHead().LacksAttestation(chain.Network, second))
 		require.Equal(t, []protocol.Outcome{protocol.OutcomeApplied, protocol.OutcomeApplied, protocol.OutcomeUnauthorized},
 			chain.CommitBlock(1, second, citingActivation, citingVersion5).Outcomes)
-		require.True(t, ledger.MayHaveForgottenEntries(chain.Network, chain.State.GetHead().Configuration, second))
+		require.True(t, ledger.NeedsAttestation(chain.Network, chain.State.GetHead().Configuration, second))
 	}
 }

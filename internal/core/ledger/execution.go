@@ -95,12 +95,12 @@ func (e *execution) getNextPosition() uint64 {
 func (e *execution) executeBatch(batch *protocol.Batch) error {
 	e.referenceTimeMs = e.network.GetSlotTimeMs(batch.Reference.Slot)
 	isReferenceKnown := batch.Reference.Slot < e.layer.Checkpoint.Slot && e.branch.hasChainBlock(batch.Reference)
-	hasValidProofKey, permitsForgottenIDs := e.hasValidProofKey(batch), e.permitsForgottenIDs(batch)
+	hasValidProofKey, isTrusted := e.hasValidProofKey(batch), e.isTrustedBatch(batch)
 	for index := range batch.Operations {
 		e.cursor.advanceOperation(e.branch)
 		operation := &batch.Operations[index]
 		outcome := e.checkAdmission(batch, operation, isReferenceKnown, hasValidProofKey)
-		if outcome == protocol.OutcomeApplied && !permitsForgottenIDs && mayHaveForgottenEntry(e.network, e.layer.Configuration, batch.Reference, operation) {
+		if outcome == protocol.OutcomeApplied && !isTrusted && needsAttestation(e.network, e.layer.Configuration, batch.Reference, operation) {
 			outcome = protocol.OutcomeUnauthorized
 		}
 		if outcome == protocol.OutcomeApplied {

@@ -7,7 +7,7 @@ import (
 
 // NeedsCountersignature reports whether a node of its member sends batch with a protocol.Countersignature.
 func NeedsCountersignature(network *protocol.Network, configuration *protocol.Configuration, batch *protocol.Batch) bool {
-	return configuration.IsVersion5() && !batch.IsAttestedIn(configuration) && ledger.MayHaveForgottenEntries(network, configuration, batch)
+	return configuration.IsVersion5() && !batch.IsAttestedIn(configuration) && ledger.NeedsAttestation(network, configuration, batch)
 }
 
 // attestBatch returns what the router sends for batch, whose IDs the caller has checked if it is of the node's member.

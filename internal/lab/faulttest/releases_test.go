@@ -14,7 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/devnet"
 )
 
-// mixedCluster is a cluster whose nodes can run the previous release or this build. All begin with the release.
+// mixedCluster is a cluster whose nodes can run an earlier release or this build. All begin with the release.
 type mixedCluster struct {
 	*cluster
 	t                             *testing.T
@@ -22,7 +22,11 @@ type mixedCluster struct {
 }
 
 func openMixedCluster(t *testing.T, layout devnet.Layout) *mixedCluster {
-	c := &mixedCluster{t: t, releasedBinary: testtier.RequireRelease(t, "0.3.0")}
+	return openClusterOfRelease(t, "0.3.0", layout)
+}
+
+func openClusterOfRelease(t *testing.T, release string, layout devnet.Layout) *mixedCluster {
+	c := &mixedCluster{t: t, releasedBinary: testtier.RequireRelease(t, release)}
 	c.currentBinary, c.cluster = buildProductionBinary(t), openCluster(t, layout)
 	for index := range c.Nodes {
 		c.Nodes[index].Command[0] = c.releasedBinary

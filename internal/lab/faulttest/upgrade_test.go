@@ -36,7 +36,7 @@ const (
 
 var untilTerminal, untilReserved = client.Options{Wait: true}, client.Options{Wait: true, SkipDecisions: true}
 
-// upgradeRun is a ledger that starts on release 0.3.0, with the terminal statuses that its nodes have reported.
+// upgradeRun is a ledger that starts on an earlier release, with the terminal statuses that its nodes have reported.
 type upgradeRun struct {
 	*mixedCluster
 	signingClient string
@@ -100,7 +100,7 @@ func (r *upgradeRun) sendRound(ctx context.Context, index int) error {
 	return err
 }
 
-// sendReleasedRound pays member 0 from the node with index with the command and the signing client of release 0.3.0, and
+// sendReleasedRound pays member 0 from the node with index with the command and the signing client of the earlier release, and
 // returns the first payment with that command.
 func (r *upgradeRun) sendReleasedRound(ctx context.Context, index int) error {
 	ctx, cancel := context.WithTimeout(ctx, devnettest.Timeout)
@@ -184,8 +184,8 @@ func (r *upgradeRun) startLoad(indexes ...int) (waitForRounds, stopLoad func()) 
 	}, stopLoad
 }
 
-// submitSigned sends transfer in a batch that the client of the keyless member signs.
-func (r *upgradeRun) submitSigned(transfer client.TransferRequest, options client.Options) client.Operation {
+// signTransfer returns a batch with transfer that the client of the keyless member signs.
+func (r *upgradeRun) signTransfer(transfer client.TransferRequest) client.SignedBatch {
 	r.t.Helper()
 	keyPEM, err := os.ReadFile(r.getFile(keylessIndex, "keys/payment.key"))
 	require.NoError(r.t, err)
@@ -198,7 +198,13 @@ func (r *upgradeRun) submitSigned(transfer client.TransferRequest, options clien
 	require.NoError(r.t, err)
 	batches, err := signer.SignTransfers(transfer)
 	require.NoError(r.t, err)
-	results, err := r.retryingClients[keylessIndex].SubmitBatch(newContext(r.t), batches[0], options)
+	return batches[0]
+}
+
+// submitSigned sends the result of signTransfer to the keyless node.
+func (r *upgradeRun) submitSigned(transfer client.TransferRequest, options client.Options) client.Operation {
+	r.t.Helper()
+	results, err := r.retryingClients[keylessIndex].SubmitBatch(newContext(r.t), r.signTransfer(transfer), options)
 	require.NoError(r.t, err)
 	require.Nil(r.t, results[0].Error)
 	return *results[0].Operation
@@ -252,16 +258,18 @@ func (r *upgradeRun) requireReportedPayments() {
 	}
 }
 
+func removeKeylessPaymentKey(directory string, file *config.File) error {
+	if filepath.Base(directory) == devnet.GetMemberName(keylessIndex) {
+		file.Keys.PaymentFile = ""
+	}
+	return nil
+}
+
 func TestNetworkOfRelease030UpgradesAndActivatesVersion4UnderLoad(t *testing.T) {
 	t.Parallel()
 	r := &upgradeRun{mixedCluster: openMixedCluster(t, devnet.Layout{
 		NodeCount: upgradedMemberCount, SecondaryCount: 1, ProtocolVersion: protocol.Version3,
-		AdjustConfig: func(directory string, file *config.File) error {
-			if filepath.Base(directory) == devnet.GetMemberName(keylessIndex) {
-				file.Keys.PaymentFile = ""
-			}
-			return nil
-		},
+		AdjustConfig: removeKeylessPaymentKey,
 	})}
 	r.buildSigningClient()
 	require.NoError(t, r.StartAndWait(newContext(t)))

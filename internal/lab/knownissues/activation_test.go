@@ -21,10 +21,7 @@ var apiReproducers = map[string]func(*testing.T) bool{
 
 	"pending-without-payment-key": isTransferPendingWithoutPaymentKey,
 
-	"faulty-node-pays-old-id-again":       isOldIDPaidAgainByProducer,
-	"reused-id-reports-last-use":          isPaidIDReportedAsRejected,
 	"evicted-total-permits-excess-return": isExcessReturnPaidAfterEviction,
-	"unverifiable-id-pays-twice":          isUnverifiableIDPaidTwice,
 
 	"creditor-lists-superseded-rejection":  isSupersededRejectionListed,
 	"listing-omits-undetermined-rows":      isUndeterminedRowOmitted,

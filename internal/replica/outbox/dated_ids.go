@@ -9,25 +9,17 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// maxUTCOffset bounds how far ahead a client dates its IDs if it takes its local time for UTC. Before protocol version 4, such an ID
-// was paid. The limit refuses no new ID if the duplicate window is longer, since every node knows the IDs of that window.
-const maxUTCOffset = 14 * time.Hour
-
 // isDatedAfterGap reports whether execution would have refused the ID of entries throughout the history that the node lacks.
 // See journal/decisions/payments/dated-ids.md.
 func (c *idClassifier) isDatedAfterGap(entries *idEntries) bool {
-	if entries.IsMissingBeforeVersion4 && (!c.config.TrustsDatedIDs || entries.Key.Member != c.config.Self) {
+	if entries.IsMissingBeforeVersion4 && !protocol.DeriveIDSuffix(c.config.Store.GetLastVersion3Block()).IsSuffixOf(entries.Key.ID) {
 		return false
 	}
 	return c.final.Configuration.IsVersion4() && entries.FirstKnownPosition > 0 && ledger.IsDatedAhead(entries.Key.ID, c.getMinIDTimeMs(entries)-1)
 }
 
 func (c *idClassifier) getMinIDTimeMs(entries *idEntries) int64 {
-	minTimeMs := c.config.Network.GetSlotTimeMs(entries.FirstKnownSlot) + c.config.Network.Timing.MaxLifetimeMs
-	if entries.IsMissingBeforeVersion4 {
-		return minTimeMs + maxUTCOffset.Milliseconds()
-	}
-	return minTimeMs
+	return c.config.Network.GetSlotTimeMs(entries.FirstKnownSlot) + c.config.Network.Timing.MaxLifetimeMs
 }
 
 // checkForeignID returns the reason to refuse a new operation of another member whose ID may be in history that the node lacks.
@@ -47,7 +39,8 @@ func (c *idClassifier) checkForeignID(operation *protocol.Operation, entries *id
 }
 
 // ErrNeedsAttestation refuses another member's batch that the ledger executes only with the attestation of that member's node.
-var ErrNeedsAttestation = errors.New("only a node of the signing member can submit an ID that may be older than the ledger's duplicate window")
+var ErrNeedsAttestation = errors.New("only a node of the signing member can submit an ID that may be older than the ledger's duplicate window, " +
+	"or a return that states the earlier total")
 
 // checkAttestation returns an error if batch needs an attestation that the node cannot add.
 func (m *Machine) checkAttestation(batch *protocol.Batch, head *ledger.Summary, maxSignatureCount int) error {
@@ -67,13 +60,14 @@ func (m *Machine) checkAttestation(batch *protocol.Batch, head *ledger.Summary, 
 
 // UnverifiableIDError refuses an ID that may have been used in history which the node lacks.
 type UnverifiableIDError struct {
-	MinTime time.Time // Of a dated ID that the node admits. It is zero if the node admits none.
+	MinTime time.Time // Of a dated ID that the node admits. It is zero if the ID also needs a protocol.IDSuffix.
 	Missing error     // It wraps ledger.ErrPruned.
 }
 
 func (e *UnverifiableIDError) Error() string {
 	if e.MinTime.IsZero() {
-		return "this node lacks the member's IDs from before protocol version 4, whose times prove nothing; send this ID to a node that keeps all history"
+		return "this node lacks the member's IDs from before protocol version 4, whose times prove nothing, so it admits only a new UUID of version 7 " +
+			"that ends with the id_suffix of /v1/network; send this ID to a node that keeps all history"
 	}
 	return fmt.Sprintf("this node lacks the member's older IDs, so it admits only a UUID of version 7 with a time from %s on; "+
 		"send this ID to a node that keeps all history", e.MinTime.Format(time.RFC3339Nano))

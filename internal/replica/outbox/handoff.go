@@ -100,7 +100,7 @@ func (m *Machine) adoptForwarded(forwarded []*protocol.Batch) {
 		head := m.config.Store.GetHead()
 		results, indexes, obstacle := m.ids.classifyBatch(batch, head)
 		// The router sends and attests the whole batch, whose sender may be faulty.
-		if (obstacle != nil && ledger.MayHaveForgottenEntries(m.config.Network, head.Configuration, batch)) || m.hasPredecessorID(batch) {
+		if (obstacle != nil && ledger.NeedsAttestation(m.config.Network, head.Configuration, batch)) || m.hasUncheckedOperation(batch) {
 			continue
 		}
 		indexes = slices.DeleteFunc(indexes, func(index int) bool { return !m.isPassed(&batch.Operations[index]) })
@@ -110,7 +110,11 @@ func (m *Machine) adoptForwarded(forwarded []*protocol.Batch) {
 	}
 }
 
-func (m *Machine) hasPredecessorID(batch *protocol.Batch) bool {
-	return m.config.CheckPredecessorID != nil &&
-		slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return m.config.CheckPredecessorID(operation.ID) != nil })
+// hasUncheckedOperation reports whether batch has an ID of a preceding ledger, or a returned total that can still take effect.
+// The API checks both for a request.
+func (m *Machine) hasUncheckedOperation(batch *protocol.Batch) bool {
+	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool {
+		return (ledger.StatesReturnedTotal(&operation) && !m.isPassed(&operation)) ||
+			(m.config.CheckPredecessorID != nil && m.config.CheckPredecessorID(operation.ID) != nil)
+	})
 }

@@ -59,9 +59,6 @@ type Settings struct {
 	// operations up to the size limits. It is off because accepted operations then have no latency
 	// bound; turn it on to test long partitions. See journal/decisions/submission/admission-control.md.
 	IgnoresStalls bool
-	// TrustsDatedIDs admits the member's dated IDs although the node lacks its history from before protocol version 4. It is off because an ID
-	// that was paid then, ahead of its time, pays again; turn it on if that history is lost for good. See journal/decisions/storage/archive-last-copies.md.
-	TrustsDatedIDs bool
 	// MinCapacity is that of submission.RouterConfig.
 	MinCapacity float64
 	// MaxOperationCount bounds the operations that are not terminal. Zero selects the default.

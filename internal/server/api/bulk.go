@@ -159,7 +159,8 @@ func (s *submissionService) submitBatch(writer http.ResponseWriter, request *htt
 	readiness := s.getReadiness()
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthorityAt(s.Store.GetHead().Configuration, batch, s.GetTime().UnixMilli())
-	refusal := cmp.Or(readiness.refusal, s.checkPredecessorBatch(batch), operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), s.checkBatchDeadlines(batch), s.tryGovernanceAction(batch))
+	refusal := cmp.Or(readiness.refusal, s.checkPredecessorBatch(batch), operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), s.checkBatchDeadlines(batch),
+		s.checkStatedTotals(batch), s.tryGovernanceAction(batch))
 	results := s.Submissions.SubmitBatch(request.Context(), batch, s.beginBatchSubmission(request, batch, options, refusal))
 	return s.writeResults(writer, request, results, options, readiness)
 }

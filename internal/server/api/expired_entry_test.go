@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -85,7 +86,6 @@ func TestIDThatVersion3PaidAheadOfItsTimeIsNotPaidAgain(t *testing.T) {
 	s.activateVersion4()
 	s.PassDuplicateWindow()
 	s.StartFromSnapshot(s.debtor)
-	s.creditor.TrustsDatedIDs = true // It concerns only the node's own member.
 	s.StartFromSnapshot(s.creditor)
 	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
 	refusal := s.submitBatch(s.creditor, paid).Error
@@ -95,11 +95,15 @@ func TestIDThatVersion3PaidAheadOfItsTimeIsNotPaidAgain(t *testing.T) {
 	unpaid := newScenarioTransfer(2, 500)
 	unpaid.ID = protocol.SetIDTime(unpaid.ID, s.GetTime().UnixMilli())
 	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(unpaid))
-	s.StopNode(s.debtor)
-	s.debtor.TrustsDatedIDs = true
-	s.DeleteState(s.debtor)
-	s.StartFromSnapshot(s.debtor)
+	network, relayed := must(s.debtor.Client.GetNetwork(t.Context())), unpaid
+	newID := func() protocol.OperationID {
+		return protocol.SetIDTime(uuid.MustParse(network.NewID()), s.GetTime().UnixMilli())
+	}
+	unpaid.ID, relayed.ID = newID(), newID()
 	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(unpaid))
+	require.Nil(t, s.submitBatch(s.creditor, relayed).Error)
+	s.finalizeUntilLookup("200 final", unpaid, s.debtor)
+	s.finalizeUntilLookup("200 final", relayed, s.creditor)
 }
 
 func TestLinkedOperationsAreListedAsExpiredAndPending(t *testing.T) {

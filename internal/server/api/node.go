@@ -106,6 +106,14 @@ func (s *server) getNetwork(writer http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(writer, http.StatusOK, &network)
 }
 
+// getIDSuffix returns no suffix while execution still ignores the time of an ID, because a client could then have one paid ahead of its time.
+func (c *Config) getIDSuffix() protocol.IDSuffix {
+	if c.Store.MayPredateVersion4(c.Store.GetHead().Checkpoint.Slot) {
+		return nil
+	}
+	return protocol.DeriveIDSuffix(c.Store.GetLastVersion3Block())
+}
+
 func (s *queryService) describeNetwork() (client.Network, error) {
 	isCurrent, err := s.checkSynced()
 	if err != nil {
@@ -122,6 +130,7 @@ func (s *queryService) describeNetwork() (client.Network, error) {
 		MaxLifetimeMs:       s.Network.Timing.MaxLifetimeMs,
 		DuplicateWindowMs:   s.Network.Timing.DuplicateWindowMs,
 		Reference:           s.describeCheckpoint(head, isCurrent),
+		IDSuffix:            s.getIDSuffix().String(),
 	}
 	if predecessors := s.Network.Predecessors; len(predecessors) > 0 {
 		network.FirstGenesisHash = predecessors[0].GenesisHash.String()

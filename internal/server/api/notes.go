@@ -74,7 +74,7 @@ func (n *localNode) waitForEarlierEntries(ctx context.Context) error {
 			return err
 		}
 	}
-	note, err := n.SubmitNote(ctx, client.NoteRequest{ID: protocol.NewDatedID().String()}, client.Options{Wait: true})
+	note, err := n.SubmitNote(ctx, client.NoteRequest{ID: n.getIDSuffix().NewID().String()}, client.Options{Wait: true})
 	if client.HasCode(err, client.CodeKeyNotAuthorized) { // The node lacks the registered payment key.
 		return n.Node.WaitForNewCheckpoint(ctx)
 	} else if note.Status != "" && (!note.Status.IsTerminal() || note.Position == nil) {

@@ -9,17 +9,27 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-func TestTrustedDatedIDExcludesEveryTimeZone(t *testing.T) {
+func TestIDThatVersion3PaidAtAnyTimeAheadIsNotPaidAgain(t *testing.T) {
 	s := newVersion3Scenario(t)
-	paid := newScenarioTransfer(1, 500)
-	paid.ID, paid.Creditor = protocol.SetIDTime(paid.ID, s.GetTime().Add(14*time.Hour).UnixMilli()), archiveMember
+	var paid []protocol.Operation
+	for _, hourCount := range []int{14, 24, 26} {
+		transfer := newScenarioTransfer(uint64(hourCount), 500)
+		transfer.ID, transfer.Creditor = protocol.SetIDTime(transfer.ID, s.GetTime().Add(time.Duration(hourCount)*time.Hour).UnixMilli()), archiveMember
+		paid = append(paid, transfer)
+	}
 	s.StopNode(s.debtor)
-	require.Len(t, s.CommitOperations(paid), 1)
+	require.Len(t, s.CommitOperations(paid...), len(paid))
 	s.activateVersion4()
+	require.Empty(t, must(s.archive.Client.GetNetwork(t.Context())).IDSuffix, "execution still pays an ID ahead of its time")
 	s.PassDuplicateWindow()
-	s.debtor.TrustsDatedIDs = true
 	s.StartFromSnapshot(s.debtor)
-	s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(paid))
+	for _, transfer := range paid {
+		s.requireResponse("503 retryable", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	}
+	suffix := must(s.debtor.Client.GetNetwork(t.Context())).IDSuffix
+	require.Len(t, suffix, protocol.IDSuffixLength)
+	s.CommitActivation(protocol.Version5)
+	require.Equal(t, suffix, must(s.archive.Client.GetNetwork(t.Context())).IDSuffix)
 }
 
 func TestIDThatWasPaidAheadOfItsTimeAfterTheActivationIsNotPaidAgain(t *testing.T) {

@@ -69,7 +69,6 @@ func (f *File) Resolve(directory string, logOutput io.Writer) (node.Config, erro
 	r.recordError("peer.listen_address", ValidateAddress(f.Peer.ListenAddress))
 	r.resolveConsensus(f, &config)
 	config.History, config.KeepsOnlyArchiveShare = r.resolveHistory(f, config.Genesis), r.resolveArchive(f)
-	config.TrustsDatedIDs = f.History.AcceptsUnverifiableIDs
 	// The file's modification time would not do, because a copy or a new mount renews it.
 	if config.History.EpochsFileTime = f.EpochsFileTime; f.EpochsFile == "" && !f.EpochsFileTime.IsZero() {
 		r.recordError("epochs_file_time", errors.New("epochs_file is required"))

@@ -65,12 +65,13 @@ type File struct {
 		RetiredBroadcastMode string `toml:"broadcast_mode"`
 	} `toml:"consensus"`
 	History struct {
-		Retention              string `toml:"retention"`
-		Archive                string `toml:"archive"`
-		MaxReplayEntries       uint64 `toml:"max_replay_entries"`
-		AcceptedSnapshot       string `toml:"accepted_snapshot"`
-		AcceptsUnverifiableIDs bool   `toml:"accept_unverifiable_ids"`
-		MaxIDFilterMiB         int    `toml:"max_id_filter_mib"`
+		Retention        string `toml:"retention"`
+		Archive          string `toml:"archive"`
+		MaxReplayEntries uint64 `toml:"max_replay_entries"`
+		AcceptedSnapshot string `toml:"accepted_snapshot"`
+		MaxIDFilterMiB   int    `toml:"max_id_filter_mib"`
+		// The files of earlier releases have this key. It has no effect.
+		RetiredAcceptUnverifiableIDs bool `toml:"accept_unverifiable_ids"`
 	} `toml:"history"`
 	Log struct {
 		Level  string `toml:"level"`

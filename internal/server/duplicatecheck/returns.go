@@ -1,6 +1,8 @@
 package duplicatecheck
 
 import (
+	"errors"
+	"fmt"
 	"iter"
 	"slices"
 
@@ -9,6 +11,9 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 )
+
+// ErrFalseTotal is wrapped by the refusal of a return that omits an earlier one from its total.
+var ErrFalseTotal = errors.New("the total of the earlier returns is false")
 
 // CheckReturn is CheckTransfer for a return. One without a RtrId equals every other return of its original. One with a
 // stated ID equals only a return of the same amount without a RtrId. Returns have no age limit.
@@ -113,4 +118,34 @@ func isReturnOf(operation *protocol.Operation, position uint64) bool {
 	}
 	link, err := operation.DecodeLink()
 	return err == nil && link.Position == position
+}
+
+// CheckStatedTotal fails if a client's return operation states less than the sum of the returns of its original through the slot
+// that it names. Execution rejects it if a later return exists. The member must be the original's creditor.
+func (c *Check) CheckStatedTotal(operation *protocol.Operation) error {
+	link, err := operation.DecodeLink()
+	fingerprint, hasFingerprint := operation.GetFingerprint()
+	statedTotal, isStated := operation.GetReturnedTotal()
+	if err != nil || !hasFingerprint || !isStated { // Execution does not rely on the total.
+		return nil
+	} else if fingerprint.CheckedSlot > c.head.Checkpoint.Slot {
+		return fmt.Errorf("%w until it has slot %d, through which the return states its total", ErrUnavailable, fingerprint.CheckedSlot)
+	}
+	total, err := c.SumReturns(link.Creditor, link.Position)
+	if err != nil || total <= statedTotal {
+		return err
+	}
+	for entry, err := range c.iterateReturns(returnKeyPrefix, link.Position) {
+		if err != nil {
+			return err
+		} else if entry.Outcome == protocol.OutcomeApplied && entry.Slot > fingerprint.CheckedSlot {
+			total -= entry.Operation.Amount
+		}
+	}
+	if total <= statedTotal {
+		return nil
+	} else if c.hasGapAfter(link.Position) {
+		return ErrHistoryGap
+	}
+	return fmt.Errorf("%w: return %s states %d minor units, expected %d", ErrFalseTotal, operation.ID, statedTotal, total)
 }

@@ -55,8 +55,6 @@ type Config struct {
 	History snapshot.Settings
 	// KeepsOnlyArchiveShare is archive.Config.KeepsOnlyShare.
 	KeepsOnlyArchiveShare bool
-	// TrustsDatedIDs is that of outbox.Settings.
-	TrustsDatedIDs bool
 
 	Logger *slog.Logger
 	// AccessLogger is that of api.Config.

@@ -258,8 +258,8 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 		Settings: outbox.Settings{
 			Network: n.network, Self: n.member, IsSecondary: n.isSecondary(), PaymentSigner: paymentSigner, Keyring: keyring, Peers: n.transport, Registerer: n.registry,
 			IsReady: func() bool { return n.GetStatus().State == client.NodeReady }, GetTime: n.clock.GetTime,
-			IdentitySigner: protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
-			IgnoresStalls:  n.IgnoresStalls, TrustsDatedIDs: n.TrustsDatedIDs,
+			IdentitySigner:      protocol.NewKeySet(n.Keys.Identity, n.Keys.Rotated.Identity...),
+			IgnoresStalls:       n.IgnoresStalls,
 			IsCredentialRevoked: n.isCredentialRevoked, IsBatchOutdated: n.isBatchOutdated,
 			CheckPredecessorID: func(id protocol.OperationID) error { return predecessorIDs.CheckID(memberName, id) },
 		},

@@ -39,8 +39,6 @@ const outboxDirectory = "outbox"
 
 // Node is one member's API on a loopback port.
 type Node struct {
-	// TrustsDatedIDs is that of outbox.Settings, from the next start on.
-	TrustsDatedIDs bool
 	// LacksPaymentKey applies from the next start on.
 	LacksPaymentKey bool
 
@@ -101,9 +99,9 @@ func (l *Ledger) runNode(node *Node) {
 	node.chain.Store(new([]*ledger.Diff))
 	registry, logger := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(l.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	var paymentSigner protocol.Signer = protocol.NewKeySet(protocoltest.GetSeed(member, "payment"), protocoltest.GetSeed(member, NextPaymentKeyPurpose))
-	var identitySigner protocol.Signer
+	identitySigner := protocoltest.GetSigner(member, "identity")
 	if node.LacksPaymentKey {
-		paymentSigner, identitySigner = nil, protocoltest.GetSigner(member, "identity")
+		paymentSigner = nil
 	}
 	keyring, err := memo.NewKeyring(l.network, member, [][32]byte{protocoltest.GetSeed(member, "memo")})
 	l.checkError(err)
@@ -124,7 +122,7 @@ func (l *Ledger) runNode(node *Node) {
 	node.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
 			Network: l.network, Self: member, PaymentSigner: paymentSigner, IdentitySigner: identitySigner, Keyring: keyring, Peers: node, Registerer: registry,
-			GetTime: time.Now, IsReady: func() bool { return node.status.Load().State == client.NodeReady }, TrustsDatedIDs: node.TrustsDatedIDs,
+			GetTime: time.Now, IsReady: func() bool { return node.status.Load().State == client.NodeReady },
 		},
 		Directory: outboxDirectory, FS: node.outboxFS, IsInitialized: true, Store: node.store, Logger: logger,
 		Send: func(envelope protocol.Envelope) { l.sendEnvelope(node, envelope) }, ListOtherNodes: node.listOtherNodes,

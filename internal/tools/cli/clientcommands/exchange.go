@@ -66,7 +66,7 @@ func newOfferCommand(environment *environment) *cobra.Command {
 			return err
 		}
 		offer.Creditor = creditor.Name
-		offer.Debtor, offer.ID = network.Member, cmp.Or(offer.ID, protocol.NewDatedID().String())
+		offer.Debtor, offer.ID = network.Member, cmp.Or(offer.ID, network.NewID())
 		offer.ExpiresAt = cmp.Or(offer.ExpiresAt, network.Reference.Time.Add(time.Duration(network.DefaultLifetimeMs)*time.Millisecond))
 		return printJSON(command.OutOrStdout(), &offer)
 	})
