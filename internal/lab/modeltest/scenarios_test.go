@@ -343,6 +343,12 @@ func TestScenarios(t *testing.T) {
 			t.Parallel()
 			runDriver(t, scenario.version, func(d *driver) { scenario.run(d, d.nodes[0], d.nodes[1]) })
 		})
+		if scenario.version == protocol.Version4 {
+			t.Run(name+" on version 5", func(t *testing.T) {
+				t.Parallel()
+				runDriver(t, protocol.Version5, func(d *driver) { scenario.run(d, d.nodes[0], d.nodes[1]) })
+			})
+		}
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
@@ -79,12 +80,18 @@ func TestRandomSchedules(t *testing.T) {
 			if seed%3 == 0 {
 				version = protocol.Version3
 			}
-			t.Log("event counts:", runDriver(t, version, func(d *driver) { runSchedule(d, seed) }))
+			t.Log("event counts:", runDriver(t, version, func(d *driver) { runSchedule(d, seed, protocol.Version4) }))
+		})
+		t.Run(fmt.Sprint("version 5, seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			version := uint32(protocol.Version5 - seed%2)
+			t.Log("event counts:", runDriver(t, version, func(d *driver) { runSchedule(d, seed, protocol.Version5) }))
 		})
 	}
 }
 
-func runSchedule(d *driver, seed uint64) {
+// runSchedule activates lastVersion at a random step, unless the ledger starts on it.
+func runSchedule(d *driver, seed uint64, lastVersion uint32) {
 	s := &schedule{driver: d, random: rand.New(rand.NewPCG(seed, stepCount))}
 	var actions []func(*schedule)
 	for _, action := range weightedActions {
@@ -96,8 +103,8 @@ func runSchedule(d *driver, seed uint64) {
 	for step := uint64(0); step < stepCount && !s.t.Failed(); step++ {
 		// The nodes' goroutines can change how many numbers a step draws, which must not change the later steps.
 		s.random = rand.New(rand.NewPCG(seed, step))
-		if step >= activationStep && !s.getHead().Configuration.IsVersion4() {
-			s.activateVersion4()
+		if step >= activationStep && s.getHead().Configuration.ProtocolVersion < lastVersion {
+			s.enactChange(governance.Change{ProtocolVersion: lastVersion})
 		}
 		drawElement(s, actions)(s)
 	}
