@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -248,6 +249,11 @@ func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
 	const configPath = "haproxy.cfg"
 	primary, secondary, issuerVariable := startTLSNodes(t, "printer.example", "127.0.0.1", 0)
 	url := startProxy(t, configPath, primary, secondary, issuerVariable)
+	isRefused := func() bool {
+		return strings.Contains(fetchText(http.MethodPost, url+"/v1/status"), "503 Service Unavailable")
+	}
+	isChecked := assert.Eventually(t, func() bool { return primary.checkCount.Load() > 0 && isRefused() }, testTimeout, 20*time.Millisecond)
+	testtier.RequireKnownIssue(t, "haproxy-checks-verify-no-name", isChecked)
 	waitForNode(t, url, "503 Service Unavailable")
 	primary.isReady.Store(false)
 	waitForNode(t, url, "secondary")

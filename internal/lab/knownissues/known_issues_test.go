@@ -1,6 +1,7 @@
 package knownissues
 
 import (
+	"io/fs"
 	"maps"
 	"os"
 	"regexp"
@@ -25,6 +26,8 @@ type reproducer struct {
 var (
 	issueCellPattern = regexp.MustCompile(`(?m)^\|([^|]*)\|`)
 	issueNamePattern = regexp.MustCompile("`([a-z0-9-]+)`")
+
+	issueAssertionPattern = regexp.MustCompile(`RequireKnownIssue\(t, "([a-z0-9-]+)"`)
 )
 
 // listTestedIssues returns the names in the first column of the README's known issues, up to the words "no test" in each row.
@@ -42,16 +45,27 @@ func listTestedIssues(t *testing.T) (names []string) {
 	return names
 }
 
-func hasGoReproducer(name string) bool {
-	_, isSimulated := reproducers[name]
-	return isSimulated || apiReproducers[name] != nil
+// listGoReproducers returns the names of this package's reproducers, and those that a test passes to testtier.RequireKnownIssue.
+func listGoReproducers(t *testing.T) []string {
+	names, root := slices.AppendSeq(slices.Collect(maps.Keys(reproducers)), maps.Keys(apiReproducers)), os.DirFS("../../..")
+	require.NoError(t, fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(root, path)
+		for _, match := range issueAssertionPattern.FindAllSubmatch(source, -1) {
+			names = append(names, string(match[1]))
+		}
+		return err
+	}))
+	return names
 }
 
 func TestReadmeNamesEachReproducer(t *testing.T) {
-	names := listTestedIssues(t)
-	require.Subset(t, names, slices.AppendSeq(slices.Collect(maps.Keys(reproducers)), maps.Keys(apiReproducers)))
+	names, goNames := listTestedIssues(t), listGoReproducers(t)
+	require.Subset(t, names, goNames)
 	for _, name := range names {
-		require.True(t, hasGoReproducer(name) || findScript(t, name) != "", "%s has no reproducer", name)
+		require.True(t, slices.Contains(goNames, name) || findScript(t, name) != "", "%s has no reproducer", name)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,8 +69,9 @@ func TestKnownIssuesOfRealProcessesStillShow(t *testing.T) {
 		"LINDQVIST_RELEASED_BIN=" + filepath.Dir(oldestProgram), "LINDQVIST_PREVIOUS_BIN=" + filepath.Dir(previousProgram),
 		"LINDQVIST_V4_BIN=" + filepath.Dir(testtier.RequireRelease(t, "0.4.0")),
 	}
+	goNames := listGoReproducers(t)
 	for _, name := range listTestedIssues(t) {
-		if hasGoReproducer(name) {
+		if slices.Contains(goNames, name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

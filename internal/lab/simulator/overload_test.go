@@ -77,18 +77,33 @@ func TestSaturatedThirdCausesNoRefusalElsewhere(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const slowCount = 5
-			config := newOverloadConfig(slowCount)
-			config.Duration, config.Overload.At, config.Overload.Duration = 12*time.Second, startupTime, 8*time.Second
-			config.TransfersPerSecond, config.Overload.TransfersPerSecond = test.baseRate, 2*overloadCapacity-test.baseRate
-			config.AdjustGenesis = func(genesis *protocol.Genesis) {
-				genesis.Configuration.Parameters.CapacityPerSecond = test.capacityPerSecond
-			}
-			result, err := Run(config)
-			refused := result.RefusedMembers[countBetween(result.RefusalTimes, 0, config.Overload.At):]
-			if err != nil || slices.ContainsFunc(refused, func(member protocol.MemberIndex) bool { return member >= slowCount }) {
-				t.Errorf("expected refusals at most at the slow members, actual %v and the error %v", refused, err)
+			if refused := listRefusalsBesideASaturatedThird(t, 0, test.baseRate, test.capacityPerSecond); len(refused) > 0 {
+				t.Errorf("expected refusals at most at the slow members, actual ones at %v", refused)
 			}
 		})
 	}
+}
+
+func TestStepBesideASaturatedThirdStillCausesAFalseOverload(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	isShown := false
+	for seed := uint64(59); seed < 259 && !isShown; seed++ { // About one seed in 25 shows it.
+		isShown = len(listRefusalsBesideASaturatedThird(t, seed, 100, 0)) > 0
+	}
+	testtier.RequireKnownIssue(t, "false-overload-beside-slow-third", isShown)
+}
+
+// listRefusalsBesideASaturatedThird returns the member of each refusal, after a step of the load, whose node is not slow.
+func listRefusalsBesideASaturatedThird(t *testing.T, seed uint64, baseRate, capacityPerSecond int) []protocol.MemberIndex {
+	const slowCount = 5
+	config := newOverloadConfig(slowCount)
+	config.Seed, config.Duration, config.Overload.At, config.Overload.Duration = seed, 12*time.Second, startupTime, 8*time.Second
+	config.TransfersPerSecond, config.Overload.TransfersPerSecond = baseRate, 2*overloadCapacity-baseRate
+	config.AdjustGenesis = func(genesis *protocol.Genesis) {
+		genesis.Configuration.Parameters.CapacityPerSecond = capacityPerSecond
+	}
+	result := runOrFail(t, config)
+	refused := result.RefusedMembers[countBetween(result.RefusalTimes, 0, config.Overload.At):]
+	return slices.DeleteFunc(refused, func(member protocol.MemberIndex) bool { return member < slowCount })
 }

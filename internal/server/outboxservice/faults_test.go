@@ -123,6 +123,19 @@ func TestOnlyResendsThatTheLedgerPassesAreADeliveryFault(t *testing.T) {
 	}
 }
 
+func TestDeliveryFaultStillEndsWithoutADelivery(t *testing.T) {
+	network := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis)
+	var monitor deliveryMonitor
+	now := network.GetSlotTime(0)
+	for range 4 {
+		now = now.Add(time.Second)
+		monitor.recordSend(now, 0, []*protocol.Batch{{Digest: protocol.Hash{1}}})
+	}
+	monitor.recordCommit(network, 0, []*ledger.Diff{{Summary: &ledger.Summary{Checkpoint: protocol.Checkpoint{Slot: network.GetSlotAt(now.Add(time.Second))}}}})
+	require.True(t, monitor.isFailing(now))
+	testtier.RequireKnownIssue(t, "mtu-fault-recurs", !monitor.isFailing(now.Add(time.Minute)))
+}
+
 // blockingOutcomeStore calls block before it stores unknown outcomes.
 type blockingOutcomeStore struct {
 	Store
