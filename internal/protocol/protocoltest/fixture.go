@@ -28,11 +28,11 @@ type Fixture struct {
 	Balances []byte // The opening balances file.
 }
 
-// NewFixture returns a network on protocol.LatestVersion whose first members are the producers and signers.
+// NewFixture returns a network on GetDefaultVersion whose first members are the producers and signers.
 // Member 0 is the issuer of USD.
 func NewFixture(memberCount, producerCount, signerCount int) *Fixture {
 	configuration := protocol.Configuration{
-		ProtocolVersion: protocol.LatestVersion,
+		ProtocolVersion: GetDefaultVersion(),
 		Parameters:      protocol.GetDefaultParameters(),
 		Currencies: []protocol.Currency{
 			{Code: USD, Exponent: 2, Issuers: []protocol.Issuer{{Member: "member-000", CapMinorUnits: OpeningBalance}}},

@@ -52,9 +52,9 @@ func ApplyVersion(t testing.TB, fixture *protocoltest.Fixture) *protocoltest.Fix
 }
 
 // ApplyVersionOrLatest gives the genesis of fixture the version of the enclosing subtest of RunOnVersions or RunOnVersion,
-// or else the latest. It returns fixture.
+// or else the default, which is the latest. It returns fixture.
 func ApplyVersionOrLatest(t testing.TB, fixture *protocoltest.Fixture) *protocoltest.Fixture {
-	fixture.Genesis.Configuration.ProtocolVersion = cmp.Or(SelectVersion(t, 0), protocol.LatestVersion)
+	fixture.Genesis.Configuration.ProtocolVersion = cmp.Or(SelectVersion(t, 0), protocoltest.GetDefaultVersion())
 	return fixture
 }
 
