@@ -35,12 +35,12 @@ type RefusalRequest struct {
 	ExpiresAt      time.Time `json:"expires_at,omitzero" proto:"5"`
 }
 
-// BulkAcceptanceRequest holds up to MaxBulkTransferCount independent acceptances.
+// BulkAcceptanceRequest holds up to MaxBulkTransferCount acceptances, each with its own result.
 type BulkAcceptanceRequest struct {
 	Acceptances []AcceptanceRequest `json:"acceptances" proto:"1" maxItems:"20000" nullable:"false"`
 }
 
-// BulkRefusalRequest holds up to MaxBulkTransferCount independent refusals.
+// BulkRefusalRequest holds up to MaxBulkTransferCount refusals, each with its own result.
 type BulkRefusalRequest struct {
 	Refusals []RefusalRequest `json:"refusals" proto:"1" maxItems:"20000" nullable:"false"`
 }

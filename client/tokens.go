@@ -22,7 +22,7 @@ type Scope string
 
 // The scopes.
 const (
-	// ScopeRead reads everything except memos, tokens and backups.
+	// ScopeRead reads everything except memos, keyed digests, tokens and backups.
 	ScopeRead Scope = "read"
 	// ScopeReadMemos adds memos to every response that has them.
 	ScopeReadMemos Scope = "read_memos"
