@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
@@ -94,10 +95,19 @@ func isRemovedIn(epoch *protocol.Epoch, member protocol.MemberIndex) bool {
 	return int(member) < len(epoch.Members) && epoch.Members[member].State == protocol.MemberRemoved
 }
 
-// isSelfRemoved reports whether this node has executed its removal, needs no more history, and no proven epoch registers it again.
+// isSelfRemoved reports whether this node has executed its removal, needs no more history, and has no sign of a new registration.
 func (t *Transport) isSelfRemoved() bool {
 	return isRemovedIn(t.config.Network.GetCurrentEpoch(), t.config.Self) && isRemovedIn(t.config.Network.GetPeerEpoch(), t.config.Self) &&
-		(t.config.NeedsHistory == nil || !t.config.NeedsHistory())
+		(t.config.NeedsHistory == nil || !t.config.NeedsHistory()) && !t.hasUnlistedIdentity()
+}
+
+// hasUnlistedIdentity reports whether this node holds an identity key that no executed epoch lists. A later epoch may, which only a dial reveals.
+func (t *Transport) hasUnlistedIdentity() bool {
+	epoch := t.config.Network.GetCurrentEpoch()
+	return slices.ContainsFunc(t.identities, func(held identity) bool {
+		_, isListed := t.config.Network.FindSigningKeyEpoch(epoch.Members[t.config.Self].GetOwnerName(), held.key, epoch.Number+1)
+		return !isListed
+	})
 }
 
 // isRemainingOwnNode reports whether node is of this node's member, and is not removed. A removed secondary node hands its attempts to it.

@@ -8,8 +8,8 @@ Found by an independent tester (a model), testing the known issues. The reproduc
 
 **Fix.** It refuses only while one of the removed signers of that epoch is silent or claims a part of the range, or the range is too new for the inventories.
 
-**Cost.** None.
+That left a signer that never responds again, and a Byzantine one that serves only samples. So the guard also ignores a member that has been suspended for 504 merge depths of ledger time, 7 days by default. A suspended member can still hand its entries over, and its error names that time.
 
-**Left.** A signer that never responds again, or a Byzantine one that serves only samples, still blocks that removal. It can be suspended.
+**Cost.** After those 7 days, the members can vote a last copy away. The status still counts its entries as unconfirmed or unavailable.
 
-**Tests.** `TestSignersThatLackLostEntriesCanBeRemoved`.
+**Tests.** `TestSignersThatLackLostEntriesCanBeRemoved`, `TestLastHolderCanBeRemovedAfterALongSuspension`.

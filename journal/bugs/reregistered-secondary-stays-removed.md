@@ -8,4 +8,6 @@ A review (by a model) of the key replacement suspected it, and a test with nodes
 
 **Fix.** The status and the runbook name the step. Letting removed nodes keep dialing was not built, since their peers serve them nothing after the removal.
 
-**Test.** `TestSecondaryThatExecutedItsRemovalNamesTheStepThatEndsIt`.
+**Later.** Such a node now [returns by itself](reregistered-secondary-stays-syncing.md).
+
+**Test.** `TestSecondaryThatExecutedItsRemovalReturnsWithItsNewKey`.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -106,7 +107,7 @@ func (s *Service) countHandoverEntries() uint64 {
 func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 	var removed []protocol.MemberIndex
 	for index, member := range current.Members {
-		if member.State != protocol.MemberRemoved && next.Members[index].State == protocol.MemberRemoved {
+		if member.State != protocol.MemberRemoved && next.Members[index].State == protocol.MemberRemoved && !s.hasSuspensionLasted(protocol.MemberIndex(index)) {
 			removed = append(removed, protocol.MemberIndex(index))
 		}
 	}
@@ -129,7 +130,7 @@ func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 			}
 			isNeeded := positions.End > assessed.settledSize || slices.ContainsFunc(removed, mayHold)
 			if err := governance.CheckRemovals(epoch.Configuration, current, next); err != nil && isNeeded {
-				return fmt.Errorf("%w, once their keepers hold the positions %d to %d", err, positions.First, positions.End-1)
+				return fmt.Errorf("%w, once their keepers hold the positions %d to %d, or they have been suspended for %s", err, positions.First, positions.End-1, s.getMaxHandoverDuration())
 			}
 			signers := slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool { return next.Members[signer].State == protocol.MemberRemoved })
 			exposed := newRanges(Range{positions.First, min(positions.End, assessed.settledSize)})
@@ -148,6 +149,22 @@ func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 		})
 	}
 	return group.Wait()
+}
+
+// getMaxHandoverDuration returns how long a suspended member can delay its removal by not handing its entries over: 7 days by default.
+func (s *Service) getMaxHandoverDuration() time.Duration { return 504 * s.mergeDepth }
+
+// hasSuspensionLasted reports whether member has been suspended for getMaxHandoverDuration, by the ledger's time.
+func (s *Service) hasSuspensionLasted(member protocol.MemberIndex) bool {
+	headTime := s.Network.GetSlotTime(s.State.GetHead().Checkpoint.Slot)
+	for _, transition := range slices.Backward(s.State.GetTransitions()) {
+		if members := transition.Configuration.Members; int(member) >= len(members) || members[member].State != protocol.MemberSuspended {
+			break
+		} else if headTime.Sub(s.Network.GetSlotTime(transition.Certificate.Checkpoint.Slot)) >= s.getMaxHandoverDuration() {
+			return true
+		}
+	}
+	return false
 }
 
 // listUnkeptRanges returns the positions that at most a third of their keepers in next hold, by inventories.
@@ -188,5 +205,6 @@ func (s *Service) checkHoldsNone(ctx context.Context, member protocol.MemberInde
 		return nil
 	}
 	return fmt.Errorf("%s holds the positions %d to %d of the archive, and at most a third of their remaining keepers do, expected more; "+
-		"suspend the member first, and remove it once the status shows no unconfirmed entry", s.Network.GetCurrentEpoch().GetMemberName(member), sampled.First, sampled.End-1)
+		"suspend the member first, and remove it once the status shows no unconfirmed entry, or %s later",
+		s.Network.GetCurrentEpoch().GetMemberName(member), sampled.First, sampled.End-1, s.getMaxHandoverDuration())
 }

@@ -27,7 +27,11 @@ func (s *Service) stageUncountedEntries(ctx context.Context, certificate *protoc
 		for _, gap := range s.State.GetCoverage().Gaps {
 			for position := max(first, gap.FirstPosition); position < min(end, gap.EndPosition) && ctx.Err() == nil; position += maxMemberRangeSize {
 				positions := statestore.Gap{FirstPosition: position, EndPosition: min(position+maxMemberRangeSize, end, gap.EndPosition)}
-				if _, err := pass.fetchFromSource(ctx, selected, positions); err != nil {
+				_, err := pass.fetchFromSource(ctx, selected, positions)
+				if err == nil && selected.hasRefused {
+					err = s.fetchStoredProofs(ctx, selected, positions)
+				}
+				if err != nil {
 					return err
 				}
 			}

@@ -41,7 +41,7 @@ type Request struct {
 	ID                         uint64
 	FirstPosition, EndPosition uint64
 	// LedgerSize asks for the last of those entries, proven in the ledger of that size. Zero asks for the
-	// hash of all their slots.
+	// hash of all their slots, or in a TypeMemberRequest for proofs in a stored checkpoint, which release 0.4.0 refuses.
 	LedgerSize uint64
 	// KnownCount, in a TypeMemberRequest, is the number of entries in the range that the sender has already.
 	KnownCount  uint64
@@ -54,7 +54,7 @@ type Response struct {
 	ID       uint64
 	SlotHash protocol.Hash
 	Page     statestore.ProvenPage
-	// Certificates responds to TypeCertificateRequest. The encoding omits an empty list.
+	// Certificates responds to TypeCertificateRequest, or has the stored checkpoint of a member's page. The encoding omits an empty list.
 	Certificates []*protocol.Certificate
 	// NextPosition responds to TypeMemberRequest. Page is then a statestore.MemberPage of the positions before it. It is empty
 	// if the node has no more than KnownCount entries. IsPartial is set if the node may lack one.
@@ -117,10 +117,14 @@ func readPage(reader *codec.Reader, maxHashCount int) statestore.ProvenPage {
 }
 
 func readMemberResponse(reader *codec.Reader) *Response {
-	return &Response{
+	response := &Response{
 		ID: reader.ReadUint("request ID"), NextPosition: reader.ReadUint("next position"), IsPartial: reader.ReadBool("is partial"),
 		Page: readPage(reader, maxMemberPageHashCount),
 	}
+	if reader.HasMore() {
+		response.Certificates = codec.ReadList(reader, "certificate count", 1, protocol.ReadCertificate)
+	}
+	return response
 }
 
 func readResponse(reader *codec.Reader) *Response {

@@ -224,12 +224,15 @@ func (s *Service) RunServer(ctx context.Context) error {
 // isPermitted reports whether request is from a member, or asks only for the ledger before its sender's removal.
 func (s *Service) isPermitted(request peerRequest) bool {
 	removal, isRemoved := s.State.FindRemoval(request.from)
-	return !isRemoved || max(request.EndPosition, request.LedgerSize) <= removal.Certificate.Checkpoint.LedgerSize
+	hasLaterProofs := request.messageType == TypeMemberRequest && request.LedgerSize == 0
+	return !isRemoved || (max(request.EndPosition, request.LedgerSize) <= removal.Certificate.Checkpoint.LedgerSize && !hasLaterProofs)
 }
 
 func (s *Service) buildResponse(request *Request, member protocol.MemberIndex) (_ *Response, err error) {
 	response := &Response{ID: request.ID}
 	switch {
+	case request.messageType == TypeMemberRequest && request.LedgerSize == 0:
+		response, err = s.buildStoredProofResponse(request, member)
 	case request.messageType == TypeMemberRequest:
 		response, err = s.buildMemberResponse(request, member)
 	case request.messageType == TypeCertificateRequest:

@@ -32,7 +32,7 @@ func (s *submissionService) beginSignedSubmission(request *http.Request, operati
 	if errors.Is(tokenErr, tokenstore.ErrRevocationUnknown) && s.isOnlyNode() && !slices.ContainsFunc(operations, isNoDecision) {
 		tokenErr = nil // No other node could decide, and every incoming payment would time out.
 	}
-	refusal = cmp.Or(refusal, tokenErr, checkSegmentLabels(s.Network.GetCurrentEpoch(), operations))
+	refusal = cmp.Or(refusal, tokenErr, s.checkTokenLedger(token), checkSegmentLabels(s.Network.GetCurrentEpoch(), operations))
 	submitOptions := outbox.SubmitOptions{Refusal: refusal, LimitDefaultExpiry: s.limitDefaultExpiry, Requester: token.GetName()}
 	if s.canWait() {
 		submitOptions.WaitTimeout = options.waitTimeout
@@ -93,6 +93,9 @@ func (s *submissionService) updateLimits(request *http.Request) error {
 	}
 	if isBehindToken() {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "this node's ledger precedes the creation of token %q; repeat the request, or use another node", token.GetName())
+	}
+	if err := s.checkTokenLedger(token); err != nil {
+		return err
 	}
 	return s.charges.countCharges(request.Context())
 }

@@ -1,20 +1,15 @@
 package node
 
 import (
-	"strings"
 	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
-	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
-func TestSecondaryThatExecutedItsRemovalNamesTheStepThatEndsIt(t *testing.T) {
+func TestSecondaryThatExecutedItsRemovalReturnsWithItsNewKey(t *testing.T) {
 	c := startClusterWithSecondaryOf(t, testPlainMember)
 	config, name := c.nodes[testSecondary].config, protocoltest.NewMember(testPlainMember).Name
 	c.requireUpdate(testPlainMember, governance.Update{RemoveSecondary: 1})
@@ -26,17 +21,6 @@ func TestSecondaryThatExecutedItsRemovalNamesTheStepThatEndsIt(t *testing.T) {
 	registration := governance.Update{Secondary: 1, Address: "127.0.0.1:101", IdentityKey: identity.GetPublicKey(), ConsensusKey: consensus.GetPublicKey()}
 	registration.AddProofs(c.network.GenesisHash, name, identity, consensus)
 	c.requireUpdate(testPlainMember, registration)
-	c.nodes[testSecondary] = c.startNode(testSecondary, config)
-	require.Eventually(t, func() bool {
-		status, err := c.nodes[testSecondary].GetStatus(t.Context())
-		return err == nil && strings.Contains(status.Reason, "if it was registered again, set epochs_file")
-	}, testTimeout, 50*time.Millisecond)
-
-	c.nodes[testSecondary].stopNode()
-	document, err := c.nodes[1].GetEpochs(t.Context())
-	require.NoError(t, err)
-	config.ProvenEpochs, err = receiptbuilder.VerifyEpochProof(c.network.Genesis, document)
-	require.NoError(t, err)
 	c.nodes[testSecondary] = c.startNode(testSecondary, config)
 	c.waitForStatus("the registration", func(status client.StatusReport) bool {
 		return status.Checkpoint.Epoch == 2 && status.State == client.NodeReady

@@ -160,6 +160,9 @@ func (n *node) GetStatus() api.NodeStatus {
 		report.Reason = strings.TrimSuffix("waiting for the signers to attest the state of an unauthenticated backup; "+report.Reason, "; ")
 	}
 	if activity := n.snapshots.GetActivity(); activity != "" && report.State != client.NodeReady {
+		if number := snapshot.epoch.Number; n.network.IsBeforeProvenEpoch(number) {
+			activity = strings.TrimSuffix(fmt.Sprintf("catching up from epoch %d to epoch %d; %s; %s", number, n.network.GetPeerEpoch().Number, activity, diagnoseVoting(&report)), "; ")
+		}
 		report.State, report.Reason, report.IsRefusingSubmissions = client.NodeSyncing, activity, true
 		if report.Peers.ConnectedCount == 0 {
 			report.Reason += "; " + describeMissingPeers(n.hasEverConnected())

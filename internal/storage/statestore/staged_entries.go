@@ -17,7 +17,7 @@ import (
 )
 
 // An entry of the member in a gap is staged once it is proven. No listing has it until the count shows that none is
-// missing. A look-up finds it, if it is an applied transfer of the member, because no other entry can change that outcome.
+// missing. A look-up finds it, if it is an applied or accepted transfer of the member, because no other entry can change that outcome.
 
 // MemberPage is entries of one member in ascending order, with the Merkle nodes that cover every other position of one
 // ledger size. It proves that the entries exist, but not that the member has no others.
@@ -37,7 +37,7 @@ func ListProofNodes(entries []ledger.Entry, ledgerSize uint64) (nodes []ledger.M
 }
 
 // StageEntries verifies page, whose entries must be in the part of a gap that bounds names, and stores them with their proofs.
-// It returns how many were new. certificate is that of a head of this store. Only the goroutine of FillGap may call it.
+// It returns how many were new. The caller has authenticated certificate. Only the goroutine of FillGap may call it.
 func (s *repairer) StageEntries(page MemberPage, bounds Gap, certificate *protocol.Certificate) (addedCount int64, _ error) {
 	if err := s.checkOwnEntries(page.Entries, bounds); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalidPage, err)
@@ -63,7 +63,7 @@ func (s *repairer) StageEntries(page MemberPage, bounds Gap, certificate *protoc
 		writer.addEntries(remaining)
 		for _, entry := range page.Entries {
 			writer.setValue(getNumberKey(stagedKeyPrefix, entry.Position), memberhistory.AppendEntry(entry, nil))
-			if s.isOwnPayment(entry) {
+			if s.mayBeOwnPayment(entry) {
 				writer.setValue(getStagedPaymentKey(entry.Operation.GetKey()), codec.AppendUint(nil, entry.Position))
 			}
 		}
@@ -74,33 +74,46 @@ func (s *repairer) StageEntries(page MemberPage, bounds Gap, certificate *protoc
 	}); err != nil {
 		return 0, err
 	}
+	if err := s.indexDecisions(slices.Values(page.Entries), pebble.NoSync); err != nil {
+		return 0, err
+	}
 	count, err := s.CountStagedEntries(bounds.FirstPosition, bounds.EndPosition)
 	return int64(count - previousCount), err
 }
 
-func (s *finalState) isOwnPayment(entry ledger.Entry) bool {
-	return entry.Operation.Member == s.config.Self && entry.Operation.Kind == protocol.KindTransfer && entry.Outcome == protocol.OutcomeApplied
+func (s *finalState) mayBeOwnPayment(entry ledger.Entry) bool {
+	return entry.Operation.Member == s.config.Self && entry.Operation.Kind == protocol.KindTransfer &&
+		(entry.Outcome == protocol.OutcomeApplied || entry.Outcome == protocol.OutcomeReserved)
 }
 
 func getStagedPaymentKey(key protocol.OperationKey) []byte {
 	return append([]byte{stagedPaymentKeyPrefix}, key.ID[:]...)
 }
 
-// findStagedPayment returns the staged entry at position, if it is an applied transfer of the member.
-func (s *finalState) findStagedPayment(position uint64) (entry ledger.Entry, isFound bool, err error) {
+// findStagedPayment returns the staged entry at position, if it is an applied or accepted transfer of the member, or such an acceptance.
+func (s *ledgerReader) findStagedPayment(position uint64) (entry ledger.Entry, isFound bool, err error) {
 	if len(s.GetCoverage().Gaps) == 0 {
 		return entry, false, nil
 	}
 	err = s.archive.scanNumberKeys(stagedKeyPrefix, position, position+1, func(_, value []byte) (err error) {
 		entry, err = codec.Decode(bytes.Clone(value), memberhistory.ReadEntry)
-		isFound = err == nil && s.isOwnPayment(entry)
+		isAcceptance := err == nil && entry.Operation.Kind == protocol.KindAcceptance && entry.Outcome == protocol.OutcomeApplied
+		isFound = isAcceptance || (err == nil && s.mayBeOwnPayment(entry))
 		return err
 	})
-	return entry, isFound, err
+	if !isFound || entry.Outcome != protocol.OutcomeReserved {
+		return entry, isFound, err
+	}
+	// After a release, the gap may have a later use of the ID.
+	reservation, err := s.FindDecision(entry.Operation, position)
+	if IsPruned(err) {
+		return entry, false, nil
+	}
+	return entry, reservation.Decision != nil && reservation.Decision.Operation.Kind == protocol.KindAcceptance, err
 }
 
 // findStagedPaymentByKey is findStagedPayment for the entry with key.
-func (s *finalState) findStagedPaymentByKey(key protocol.OperationKey) (entry ledger.Entry, isFound bool, err error) {
+func (s *ledgerReader) findStagedPaymentByKey(key protocol.OperationKey) (entry ledger.Entry, isFound bool, err error) {
 	if key.Member != s.config.Self {
 		return entry, false, nil
 	}

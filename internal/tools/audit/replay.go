@@ -113,6 +113,9 @@ func (r *replayer) executePending() error {
 			return fmt.Errorf("position %d: timeout %s does not release a reservation that is open and past its deadline", entry.Position, entry.Operation.ID)
 		}
 	}
+	if missed, isFound := diff.FindMissedTimeout(); isFound {
+		return fmt.Errorf("position %d: the reservation at position %d is past its settle_by, and slot %d has no timeout for it", r.pending[0].Position, missed.Position, slot)
+	}
 	for index, entry := range submitted {
 		if actual := diff.Outcomes[index]; actual != entry.Outcome || !actual.HasPosition() {
 			return fmt.Errorf("position %d: %s %s is recorded as %s, but the replay gives %s",

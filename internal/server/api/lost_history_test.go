@@ -1,0 +1,57 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func TestTokenFromALongerLedgerUsesUpNoID(t *testing.T) {
+	s := newIDScenario(t)
+	root := s.debtor.Tokens.FindToken(s.debtor.Token)
+	token := must(s.debtor.Tokens.CreateToken(root, client.TokenRequest{Name: "clerk", Scopes: []client.Scope{client.ScopeSubmit}}, nil, 100))
+	s.AdvanceTime(max(0, token.CreatedAt.Sub(s.GetTime())) + time.Minute)
+	s.CommitOperations()
+	clerk := must(client.New(client.Config{Node: client.Endpoint{URL: s.debtor.URL, Token: token.Secret}, MaxAttemptCount: 1}))
+	transfer := newScenarioTransfer(1, 500)
+	_, err := clerk.SubmitTransfer(t.Context(), convertToTransferRequest(transfer), client.Options{})
+	require.True(t, client.HasCode(err, client.CodeUnauthenticated), "actual error: %v", err)
+	require.ErrorContains(t, err, "create it again")
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	s.finalizeUntilLookup("200 final", transfer, s.debtor)
+}
+
+// Only the creditor holds the entries that the debtor's node has missed.
+func TestCreditorProvesAnAcceptedTransferInAGap(t *testing.T) {
+	testtier.RequireFull(t)
+	s := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion3Fixture(4, 4, 4)))
+	s.requireAcceptance()
+	accepted, refused := newScenarioTransfer(1, 500), newScenarioTransfer(2, 500)
+	for _, transfer := range []protocol.Operation{accepted, refused} {
+		s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	}
+	batches := s.DelayBatches(2)
+	s.StopNode(s.debtor)
+	s.CommitDelayedBatches(batches)
+	must(s.creditor.Client.AcceptTransfer(t.Context(), client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: s.debtor.Member, OriginalID: accepted.ID.String()}, client.Options{}))
+	must(s.creditor.Client.RefuseTransfer(t.Context(), client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: s.debtor.Member, OriginalID: refused.ID.String(), Reason: "AC04"}, client.Options{}))
+	s.finalizeUntilLookup("200 final", accepted, s.creditor)
+	s.finalizeUntilLookup("200 rejected", refused, s.creditor)
+	s.CommitActivation(protocol.Version4)
+	s.PassDuplicateWindow()
+	s.PruneHistory(s.archive)
+	s.PruneHistory(s.creditor)
+	s.StartFromSnapshot(s.debtor)
+	s.RunBackfillUntilStalled(s.debtor)
+	s.requireLookup("200 final", accepted, s.debtor)
+	s.requireResponse("200 final", s.debtor, getOperationPath(accepted)+"/receipt", nil)
+	require.Equal(t, client.CodeOutcomeUnknown, s.requireLookup("503 retryable", refused, s.debtor).problem.Code, "the gap may have a later use of the ID")
+}
