@@ -111,7 +111,8 @@ func (c *testChain) buildBlocks(t testing.TB, endsEpoch bool) (blocks []*protoco
 	slot := parent.Slot + 1 + protocol.Slot(c.random.IntN(2000))
 	expiresAtMs := c.network.GetSlotTimeMs(slot)
 	signBatch := func(key protocol.PublicKey, operations ...protocol.Operation) *protocol.Batch {
-		batch, err := protocol.SignBatch(c.network.GenesisHash, unverifiedSigner(key), protocol.Reference{Slot: parent.Slot, Block: parent.Block}, operations)
+		batch, err := protocol.SignNodeBatch(c.network.GetCurrentEpoch().Configuration, c.network.GenesisHash, unverifiedSigner(key),
+			protocol.Reference{Slot: parent.Slot, Block: parent.Block}, nil, operations)
 		require.NoError(t, err)
 		return batch
 	}

@@ -96,7 +96,7 @@ func (a *agedLedger) commitBlock(t *testing.T, slotStep protocol.Slot, operation
 		a.keys = append(a.keys, operations[index].GetKey())
 	}
 	signer := unverifiedSigner(network.Configuration.Members[operations[0].Member].Keys.Payment)
-	batch, err := protocol.SignBatch(network.GenesisHash, signer, protocol.Reference{Slot: parent.Slot, Block: parent.Block}, operations)
+	batch, err := protocol.SignNodeBatch(network.GetCurrentEpoch().Configuration, network.GenesisHash, signer, protocol.Reference{Slot: parent.Slot, Block: parent.Block}, nil, operations)
 	require.NoError(t, err)
 	block := protocol.SignBlock(network.GenesisHash, unverifiedSigner{}, protocol.Header{Slot: slot, Parents: []protocol.Hash{parent.Block}}, []*protocol.Batch{batch})
 	a.chain.blocks.Store(block.Hash, block)
