@@ -262,6 +262,7 @@ func (s *eventStream) processMessage(ctx context.Context, message EventMessage, 
 		if err := monitor.recordHeartbeat(*message.Checkpoint, len(s.tentative) > 0); err != nil {
 			return false, err
 		}
+		s.probeIfStale(ctx, monitor, *message.Checkpoint)
 	}
 	event, cursor := message.Event, cmp.Or(message.Cursor, s.query.Cursor)
 	if verifier == nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"time"
 )
@@ -32,22 +33,39 @@ type heartbeatMonitor struct {
 	// readDuration is the time spent waiting for the node, which excludes the consumer's. The other durations are values of it.
 	readDuration, advancedAfter, lastMessageAfter time.Duration
 	wasCurrent, hasMessage                        bool
+	// probedAfter is the readDuration of the last probe, and hasReadyNode its result, until the checkpoint advances.
+	probedAfter  time.Duration
+	hasReadyNode bool
 }
 
 // recordHeartbeat returns errStaleNode if another connection may do better. hasTentativeEvents suspends
-// staleReconnectInterval, because each reconnection would reverse them.
+// staleReconnectInterval until a probe has found a ready node, because each reconnection would reverse them.
 func (m *heartbeatMonitor) recordHeartbeat(heartbeat Heartbeat, hasTentativeEvents bool) error {
 	m.wasCurrent = m.wasCurrent || heartbeat.IsCurrent
 	switch silence := m.readDuration - m.advancedAfter; {
 	case !m.staleTime.IsZero() && !heartbeat.Time.After(m.staleTime):
 		return errStaleNode
 	case heartbeat.Time.After(m.checkpointTime):
-		m.checkpointTime, m.advancedAfter = heartbeat.Time, m.readDuration
-	case !heartbeat.IsCurrent && (m.wasCurrent || (silence >= staleReconnectInterval && !hasTentativeEvents) || m.hasFailoverNodes),
+		m.checkpointTime, m.advancedAfter, m.hasReadyNode = heartbeat.Time, m.readDuration, false
+	case !heartbeat.IsCurrent && (m.wasCurrent || (silence >= staleReconnectInterval && (!hasTentativeEvents || m.hasReadyNode)) || m.hasFailoverNodes),
 		m.hasFailoverNodes && silence >= maxCheckpointSilence:
 		return errStaleNode
 	}
 	return nil
+}
+
+// probeIfStale asks the stream's endpoint, which can be a load balancer, for a ready node while the stream's own is not current.
+func (s *eventStream) probeIfStale(ctx context.Context, monitor *heartbeatMonitor, heartbeat Heartbeat) {
+	if heartbeat.IsCurrent || monitor.readDuration-max(monitor.advancedAfter, monitor.probedAfter) < staleReconnectInterval {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, failoverResponseTimeout)
+	defer cancel()
+	monitor.probedAfter = monitor.readDuration
+	if response, err := s.client.sendRequest(ctx, s.client.endpoints[s.endpointIndex], request{path: "/readyz"}); err == nil {
+		monitor.hasReadyNode = response.Header.Get(CheckpointSlotHeader) != ""
+		_ = response.Body.Close() // The next probe may need another connection, to reach another node.
+	}
 }
 
 func (m *heartbeatMonitor) getIdleTimeout() time.Duration {

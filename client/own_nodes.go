@@ -29,6 +29,9 @@ type ownNode struct {
 	// ctx ends the requests to the node once it lags.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// historyCtx ends the reads of history that another node lacks, which no lag makes useless, once the node is silent.
+	historyCtx    context.Context
+	cancelHistory context.CancelFunc
 	// slot is that of the latest checkpoint that the node reported while it was ready.
 	slot uint64
 	// targetSlot is what the node must reach within maxOwnNodeLag of targetSetAt.
@@ -65,6 +68,7 @@ type ownNodes struct {
 func (g *ownNodes) addNode(endpoint Endpoint) {
 	node := &ownNode{endpoint: endpoint, isReady: true}
 	node.ctx, node.cancel = context.WithCancel(context.Background())
+	node.historyCtx, node.cancelHistory = context.WithCancel(context.Background())
 	g.nodes = append(g.nodes, node)
 }
 
@@ -73,9 +77,9 @@ func (g *ownNodes) openResponse(ctx context.Context, request request) (response 
 	g.mutex.Lock()
 	index := g.activeIndex
 	g.mutex.Unlock()
-	var prunedErr error
+	var prunedErr, transientErr error
 	for range g.nodes {
-		attemptCtx, endAttempt := g.beginAttempt(ctx, g.nodes[index])
+		attemptCtx, endAttempt := g.beginAttempt(ctx, g.nodes[index], prunedErr != nil && request.path != eventsPath && request.waitTimeout == 0)
 		response, err = g.sendRequest(attemptCtx, g.nodes[index].endpoint, request)
 		if err == nil {
 			response.Body = attemptBody{response.Body, endAttempt}
@@ -91,7 +95,10 @@ func (g *ownNodes) openResponse(ctx context.Context, request request) (response 
 			break
 		}
 		request.recordFailure(err)
-		index = g.advanceFrom(index)
+		transientErr, index = err, g.advanceFrom(index)
+	}
+	if problem, isPruned := errors.AsType[*Problem](prunedErr); isPruned && !problem.IsRetryable && problem.Position == nil && transientErr != nil {
+		return nil, fmt.Errorf("%w; another node of the member has responded: %s", transientErr, problem.Detail)
 	}
 	return nil, cmp.Or(prunedErr, err)
 }
@@ -106,8 +113,8 @@ func (g *ownNodes) advanceFrom(failedIndex int) (nextIndex int) {
 	return nextIndex
 }
 
-// beginAttempt returns a context that also ends once node lags. The nodes are monitored until endAttempt.
-func (g *ownNodes) beginAttempt(ctx context.Context, node *ownNode) (_ context.Context, endAttempt func()) {
+// beginAttempt returns a context that also ends once node lags, or with readsHistory is silent. The nodes are monitored until endAttempt.
+func (g *ownNodes) beginAttempt(ctx context.Context, node *ownNode, readsHistory bool) (_ context.Context, endAttempt func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.openRequestCount++
@@ -116,7 +123,11 @@ func (g *ownNodes) beginAttempt(ctx context.Context, node *ownNode) (_ context.C
 		go g.monitorNodes()
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	stopWatching := context.AfterFunc(node.ctx, func() {
+	nodeCtx := node.ctx
+	if readsHistory {
+		nodeCtx = node.historyCtx
+	}
+	stopWatching := context.AfterFunc(nodeCtx, func() {
 		cancel(fmt.Errorf("the node was silent, or behind another node of its member for %s", maxOwnNodeLag))
 	})
 	return ctx, sync.OnceFunc(func() {
@@ -192,6 +203,10 @@ func (g *ownNodes) probeNode(node *ownNode) {
 	node.isProbing, node.isReady, node.slot = false, err == nil, max(node.slot, slot)
 	_, isProblem := errors.AsType[*Problem](err)
 	node.isCurrent, node.isSilent = isCurrentProbe(err), response == nil && !isProblem
+	if ctx.Err() != nil && node.isSilent {
+		node.cancelHistory()
+		node.historyCtx, node.cancelHistory = context.WithCancel(context.Background())
+	}
 	betterIndex := slices.IndexFunc(g.nodes, func(other *ownNode) bool { return other.isBetterThan(node) })
 	if betterIndex < 0 {
 		return
