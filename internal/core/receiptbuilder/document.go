@@ -84,6 +84,7 @@ type proof struct {
 	Transitions   []transition     `json:"transitions,omitempty"`
 	Roster        *rosterProof     `json:"roster,omitempty"`
 	Decision      []byte           `json:"decision,omitempty"` // A protocol.EntryProof.
+	EntryNames    *nameCounts      `json:"entry_names,omitempty"`
 }
 
 // Evidence is what a node holds about one final entry.
@@ -99,6 +100,8 @@ type Evidence struct {
 	Transitions []*protocol.Certificate
 	// Keyring, if not nil, discloses the memo. A memo that it cannot open stays undisclosed.
 	Keyring *memo.Keyring
+
+	nameCounts *nameCounts
 }
 
 // Build returns the receipt file for evidence.
@@ -118,6 +121,7 @@ func Build(network *protocol.Network, evidence Evidence) ([]byte, error) {
 	var document *Document
 	certified, err := buildChain(network, evidence)
 	if err == nil {
+		evidence.nameCounts = findNameCounts(network, evidence)
 		document, err = buildDocument(network, evidence, certified, memoKey)
 	}
 	if err != nil {
@@ -136,13 +140,13 @@ func buildDocument(network *protocol.Network, evidence Evidence, certified *chai
 	checkpoint := last.Checkpoint
 	document := &Document{
 		FormatVersion: formatVersion1, Ledger: network.Name, GenesisHash: network.GenesisHash, chain: certified, operation: entry.Operation,
-		Entry:      describeEntry(certified.names, entry),
 		Checkpoint: Checkpoint{checkpoint.LedgerSize, checkpoint.LogRoot.String(), network.GetSlotTime(checkpoint.Slot), checkpoint.Block.String(), last.View.Epoch},
 		Proof: proof{
 			Operation: entry.Operation.AppendTo(nil), Outcome: entry.Outcome, Slot: certified.getLogFormat().GetLeafSlot(entry.Position, entry.Slot), MemoKey: memoKey,
 			InclusionPath: evidence.InclusionPath, Certificate: encodeQuorum(last.committee, last.Certificate), Roster: certified.buildRosterProof(),
 		},
 	}
+	document.Entry, document.Proof.EntryNames = describeInOwnEpoch(certified.names, entry, evidence.nameCounts)
 	if document.Proof.Roster != nil {
 		document.FormatVersion = formatVersion2
 	}

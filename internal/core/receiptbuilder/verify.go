@@ -39,7 +39,7 @@ func Verify(genesis *protocol.Genesis, data []byte) (*Document, error) {
 	}
 	evidence := Evidence{
 		Entry:         ledger.Entry{Position: claimed.Position, Slot: claimed.Proof.Slot, Operation: &operation, Outcome: claimed.Proof.Outcome},
-		InclusionPath: claimed.Proof.InclusionPath,
+		InclusionPath: claimed.Proof.InclusionPath, nameCounts: claimed.Proof.EntryNames,
 	}
 	if len(claimed.Proof.Decision) > 0 {
 		decision, err := protocol.DecodeEntryProof(claimed.Proof.Decision)
