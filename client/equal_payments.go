@@ -32,6 +32,7 @@ type EqualPayment struct {
 	RetriedID     string    `json:"retried_id,omitzero" format:"uuid" doc:"The equal attempt, if that is unpaid and id is its retry. A retry can have other content."`
 	HasStatedID   bool      `json:"has_stated_id,omitzero" doc:"Both the payment and the transfer are rows that state their own ID."`
 	MayBeSeparate bool      `json:"may_be_separate,omitzero" doc:"They also share neither a reference nor a MsgId, so only further equal rows show a repeated file."`
+	FilePositions []uint64  `json:"file_positions,omitzero" nullable:"false" doc:"With may_be_separate: the positions of the latest equal entries from the payment's file, paid or not."`
 }
 
 // String returns a predicate for the refused transfer.

@@ -156,7 +156,7 @@ func setTimeParameter(values url.Values, name string, instant time.Time) {
 }
 
 // GetTransferMessage returns a final or reserved transfer as a pacs.008 with everything that its debtor sent.
-// Only the status from GetTransfer says whether it is paid.
+// That of a reserved one, which is not paid, has the processing instruction <?lindqvist transfer-status="reserved"?>.
 func (c *Client) GetTransferMessage(ctx context.Context, debtor, id string) ([]byte, error) {
 	return c.fetchBody(ctx, request{path: formatTransferPath(debtor, id), query: url.Values{"format": {iso20022.TypeTransfer}}})
 }

@@ -144,7 +144,8 @@ type Operation struct {
 	// OmitsUnprovenFields marks a result from another member's node, in which an absent field may be unknown.
 	OmitsUnprovenFields bool `json:"omits_unproven_fields,omitzero" proto:"26" doc:"Set only by the Go client, on a result from another member's node: returned_amount and other fields that no receipt proves are unknown."`
 
-	Timeline *Timeline `json:"timeline,omitzero" proto:"27" doc:"Only in a look-up, at the node that recently accepted the operation."`
+	Timeline     *Timeline `json:"timeline,omitzero" proto:"27" doc:"Only in a look-up, at the node that recently accepted the operation."`
+	IsSuperseded bool      `json:"is_superseded,omitzero" proto:"28" doc:"Only in a creditor's listing or search, for an unpaid attempt from before protocol version 4: the debtor sent the ID again, and its look-up shows that attempt, which did not pay this member."`
 }
 
 // Result is the response for one item of a bulk request or batch. Exactly one field is not nil.

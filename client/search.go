@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/url"
 	"strconv"
+	"time"
 )
 
 // SearchQuery selects operations of which the node's member is a party.
@@ -16,10 +17,11 @@ type SearchQuery struct {
 
 // SearchPage holds the operations that have a reference, newest first, in their current state.
 type SearchPage struct {
-	Transfers    []Operation `json:"transfers" nullable:"false"`
-	NextCursor   string      `json:"next_cursor,omitzero" doc:"Absent on the last page."`
-	Checkpoint   Checkpoint  `json:"checkpoint"`
-	LacksMemoKey bool        `json:"lacks_memo_key,omitzero" doc:"The node lacks one of the member's memo keys, so a search by EndToEndId can miss transfers."`
+	Transfers         []Operation `json:"transfers" nullable:"false"`
+	NextCursor        string      `json:"next_cursor,omitzero" doc:"Absent on the last page."`
+	Checkpoint        Checkpoint  `json:"checkpoint"`
+	LacksMemoKey      bool        `json:"lacks_memo_key,omitzero" doc:"The node lacks one of the member's memo keys, so a search by EndToEndId can miss transfers."`
+	LacksMemoKeyUntil time.Time   `json:"lacks_memo_key_until,omitzero" doc:"If the keys that it lacks have been replaced: the ledger time after which no transfer needs them."`
 }
 
 // SearchTransfers returns one page of the member's incoming and outgoing operations that have a reference.

@@ -93,6 +93,11 @@ func (p *Plan) CheckClosedAccounts() (err error) {
 	return err
 }
 
+// HasUnsentPayments reports whether Send would submit a new attempt.
+func (p *Plan) HasUnsentPayments() bool {
+	return slices.ContainsFunc(p.Results, func(result Result) bool { return result.Status == StatusUnsent })
+}
+
 // findUncoveredAccounts returns the names of the accounts whose balances do not cover all payments of p.chunks.
 func (p *Plan) findUncoveredAccounts() map[string]bool {
 	uncovered := map[string]bool{}

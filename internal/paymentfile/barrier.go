@@ -108,6 +108,6 @@ func (p *Plan) adoptRetry(ctx context.Context, index int, retry *client.Operatio
 		retry = &client.Operation{ID: retry.ID, Status: StatusRefused, Reason: "AM05", ReasonDetail: "another run has retried it with another " + field}
 	}
 	result.setOperation(retry)
-	result.IsRepeat, p.requests[index].ID = true, retry.ID // repeatReserved must wait for the retry.
+	result.IsRepeat, p.requests[index].ID, p.requests[index].Label = true, retry.ID, retry.Label // repeatReserved must wait for the retry.
 	return nil
 }

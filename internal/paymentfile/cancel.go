@@ -103,10 +103,8 @@ func listUnfinishedIDs(ctx context.Context, reader attemptReader, data []byte, o
 		return unfinishedIDs{}, err
 	}
 	var list unfinishedIDs
-	for index := range rows {
-		if id := rows[index].getNextID(); id != "" && !isDatedAhead(reader.network, id) { // No manifest shows whether another node holds a retry of a stated ID.
-			list.ids = append(list.ids, id)
-		}
+	if list.ids, err = listNextIDs(ctx, reader, rows); err != nil {
+		return unfinishedIDs{}, err
 	}
 	if file.hasReference() && file.getKind() == protocol.KindTransfer {
 		reference, err := loadReference(ctx, reader, file.options.Reference, 0)
@@ -125,6 +123,30 @@ func listUnfinishedIDs(ctx context.Context, reader attemptReader, data []byte, o
 		}
 	}
 	return list, nil
+}
+
+// listNextIDs returns the unused ID of each of rows, since no manifest shows whether another node holds a stated ID or its retry.
+// Each cancellation uses one of a row's retries. So once half of those are used and the last is a cancellation, it returns the
+// ID only if a node of the member may have it.
+func listNextIDs(ctx context.Context, reader attemptReader, rows []attempts) (ids []string, _ error) {
+	var lateIDs []string
+	for index := range rows {
+		switch id := rows[index].getNextID(); {
+		case id == "" || isDatedAhead(reader.network, id):
+		case len(rows[index].all) > protocol.MaxRetryCount/2 && isCancelled(rows[index].last):
+			lateIDs = append(lateIDs, id)
+		default:
+			ids = append(ids, id)
+		}
+	}
+	for page := range slices.Chunk(lateIDs, client.MaxIDListLength) {
+		storedIDs, err := reader.node.FilterIDsOfAllNodes(ctx, page)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, storedIDs...)
+	}
+	return ids, nil
 }
 
 // cancelIDs returns once each of ids has a final entry. It stores every cancellation before it waits for one.

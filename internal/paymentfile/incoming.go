@@ -10,7 +10,11 @@ import (
 // BuildMessage returns a transfer as a pacs.008. It fails if the memo contradicts the ledger.
 func BuildMessage(network *client.Network, transfer *client.Operation) (*iso20022.Payment, error) {
 	members := newDirectory(network)
-	return members.describeTransfer(transfer).BuildVerifiedPayment(members.isMember)
+	message, err := members.describeTransfer(transfer).BuildVerifiedPayment(members.isMember)
+	if err == nil {
+		message.IsReserved = transfer.Status == client.StatusReserved
+	}
+	return message, err
 }
 
 // DescribeAgent returns the agent by which a message identifies a member.
@@ -33,7 +37,7 @@ func NewMemberFinder(members []client.Member) MemberFinder {
 func (d *directory) describeTransfer(operation *client.Operation) *iso20022.Transfer {
 	return &iso20022.Transfer{
 		Money: iso20022.Money{Amount: operation.Amount, Currency: operation.Currency},
-		ID:    operation.ID, DebitAccount: operation.DebitAccount, CreditAccount: operation.CreditAccount, Memo: operation.Memo,
+		ID:    operation.ID, DebitAccount: operation.DebitAccount, CreditAccount: operation.CreditAccount, Memo: operation.Memo, Label: operation.Label,
 		Debtor: d.describeMember(operation.Debtor), Creditor: d.describeMember(operation.Creditor), Time: operation.Time,
 	}
 }

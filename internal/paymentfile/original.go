@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/iso20022"
@@ -74,7 +76,7 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 			return nil, err
 		}
 		remainingPageCount--
-		lacksMemoKey = lacksMemoKey || page.LacksMemoKey
+		lacksMemoKey = lacksMemoKey || (page.LacksMemoKey && mayPrecede(source, page.LacksMemoKeyUntil))
 		for _, candidate := range page.Transfers {
 			switch {
 			case !p.isOriginal(source, &candidate):
@@ -113,9 +115,17 @@ func (p *parser) searchOriginal(source *iso20022.Payment, reference string, cand
 	case p.network.FirstGenesisHash != "" && !isNamedByID(source.Transaction, &matches[0]):
 		return nil, iso20022.NewError("NOOR", "%.40q can also identify a transfer of a preceding ledger, where this transaction may have executed; state OrgnlUETR or OrgnlClrSysRef", reference)
 	case lacksMemoKey && !isNamedByID(source.Transaction, &matches[0]):
-		return nil, iso20022.NewError("NOOR", "this node lacks a memo key of its member, so %.40q can also identify a transfer that it cannot read; state OrgnlUETR or OrgnlClrSysRef", reference)
+		return nil, iso20022.NewError("NOOR", "this node lacks a memo key of its member, so %.40q can also identify a transfer that it cannot read; "+
+			"state OrgnlUETR or OrgnlClrSysRef, or an OrgnlIntrBkSttlmDt after that key's replacement", reference)
 	}
 	return &matches[0], nil
+}
+
+// mayPrecede reports whether the original of source can be a transfer from before end, which is zero if there is no bound.
+func mayPrecede(source *iso20022.Payment, end time.Time) bool {
+	const maxZoneOffset = 14 * time.Hour
+	date := cmp.Or(source.Transaction.GetValue("OrgnlIntrBkSttlmDt"), source.Transaction.GetValue("OrgnlTxRef/IntrBkSttlmDt"))
+	return end.IsZero() || trimDateOffset(date) <= end.UTC().Add(maxZoneOffset).Format(time.DateOnly)
 }
 
 // readCandidates returns the page of query, and appends its transfers to candidates.
@@ -214,7 +224,9 @@ func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operatio
 	for _, name := range []string{"InstrId", "EndToEndId", "TxId"} {
 		pairs = append(pairs, [2]string{stated.GetValue("TxInf/Orgnl" + name), actual.GetValue("CdtTrfTxInf/PmtId/" + name)})
 	}
-	if reference := stated.GetValue("TxInf/OrgnlClrSysRef"); !isID(reference, candidate) {
+	// What a memo of format 1 has not recorded can have any value, except the ID of another transfer.
+	isFormat1, isTruncated := iso20022.DescribeFormat1Memo(candidate.Memo)
+	if reference := stated.GetValue("TxInf/OrgnlClrSysRef"); !isID(reference, candidate) && (!isFormat1 || uuid.Validate(reference) == nil) {
 		pairs = append(pairs, [2]string{reference, actual.GetValue("CdtTrfTxInf/PmtId/ClrSysRef")})
 	}
 	for _, path := range []string{"DbtrAcct/Id/IBAN", "DbtrAcct/Id/Othr/Id", "CdtrAcct/Id/IBAN", "CdtrAcct/Id/Othr/Id"} {
@@ -231,13 +243,15 @@ func (p *parser) isOriginal(source *iso20022.Payment, candidate *client.Operatio
 	// A debtor can have repeated a payment in a message with another MsgId, so that only narrows a search without an ID.
 	// So do the names, which a creditor's system can shorten.
 	if !hasID {
-		if !hasStatedAccountsAndAmount(stated.FindChild("TxInf/OrgnlTxRef"), actual.FindChild("CdtTrfTxInf"), candidate) {
+		reference, transaction := stated.FindChild("TxInf/OrgnlTxRef"), actual.FindChild("CdtTrfTxInf")
+		if !hasStatedAccounts(reference, transaction, candidate) || (!isFormat1 && !hasStatedAmount(reference, transaction, candidate)) {
 			return false
 		}
 		for _, name := range []string{"Dbtr", "Cdtr"} {
 			party := stated.FindChild("TxInf/OrgnlTxRef/" + name)
-			if actualName := actual.GetValue("CdtTrfTxInf/" + name + "/Nm"); actualName != "" {
-				pairs = append(pairs, [2]string{strings.ToUpper(cmp.Or(party.GetValue("Pty/Nm"), party.GetValue("Nm"))), strings.ToUpper(actualName)})
+			statedName, actualName := strings.ToUpper(cmp.Or(party.GetValue("Pty/Nm"), party.GetValue("Nm"))), strings.ToUpper(transaction.GetValue(name+"/Nm"))
+			if actualName != "" && (!isTruncated || !strings.HasPrefix(statedName, actualName)) {
+				pairs = append(pairs, [2]string{statedName, actualName})
 			}
 		}
 		pairs = append(pairs, [2]string{findOriginalMessageID(source), actual.GetValue("GrpHdr/MsgId")})
@@ -257,9 +271,9 @@ func findOriginalMessageID(source *iso20022.Payment) string {
 	return ""
 }
 
-// hasStatedAccountsAndAmount reports whether candidate, whose transaction is actual, has each account and the
-// instructed amount of the OrgnlTxRef stated, which may be nil. An account that candidate lacks does not match.
-func hasStatedAccountsAndAmount(stated, actual *iso20022.Element, candidate *client.Operation) bool {
+// hasStatedAccounts reports whether candidate, whose transaction is actual, has each account of
+// the OrgnlTxRef stated, which may be nil. An account that candidate lacks does not match.
+func hasStatedAccounts(stated, actual *iso20022.Element, candidate *client.Operation) bool {
 	getAccountID := func(account *iso20022.Element) string {
 		return cmp.Or(account.GetValue("Id/IBAN"), account.GetValue("Id/Othr/Id"))
 	}
@@ -269,6 +283,11 @@ func hasStatedAccountsAndAmount(stated, actual *iso20022.Element, candidate *cli
 			return false
 		}
 	}
+	return true
+}
+
+// hasStatedAmount is hasStatedAccounts for the instructed amount.
+func hasStatedAmount(stated, actual *iso20022.Element, candidate *client.Operation) bool {
 	amount := stated.FindChild("Amt/InstdAmt")
 	if amount == nil || amount.HasAmount(iso20022.Money{Amount: candidate.Amount, Currency: candidate.Currency}) {
 		return true

@@ -11,6 +11,9 @@ import (
 
 // An earlier run can have used another node of the member. This file keeps that from causing a false result.
 
+// minLifetimeForBarrier covers the age of a current checkpoint, a barrier and the payment. No mark is worth a missed deadline.
+const minLifetimeForBarrier = 3 * protocol.MaxFinalityLag
+
 // confirmRefusals withdraws each refusal of an ID that a node of the member may have stored for an earlier run.
 func (p *Plan) confirmRefusals(ctx context.Context) error {
 	var refused []*Result
@@ -56,7 +59,11 @@ func (p *Plan) detectEarlierRun(ctx context.Context) error {
 	}
 	var ids []string
 	for index := range p.Results {
-		if p.Results[index].Status == StatusUnsent && (secondaryCount > 1 || !p.requests[index].ExpiresAt.IsZero()) {
+		switch expiresAt := p.requests[index].ExpiresAt; {
+		case p.Results[index].Status != StatusUnsent:
+		case !expiresAt.IsZero() && expiresAt.Sub(p.file.network.Reference.Time) < minLifetimeForBarrier:
+			return nil
+		case secondaryCount > 1 || !expiresAt.IsZero():
 			ids = append(ids, p.requests[index].ID)
 		}
 	}

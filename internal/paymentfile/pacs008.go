@@ -48,6 +48,7 @@ func (p *parser) parseTransactions(first, end int) {
 			payment.SkipDetail = fmt.Sprintf("the debtor agent %.40q is not this node's member %s", summary.DebtorAgent.GetIdentifier(), p.network.Member)
 		case isSettled:
 			err = p.setIdentifyingFields(&payment.Transfer, summary)
+			payment.Transfer.Memo = p.Message.EncodeIdentifyingMemo(first + offset)
 		default:
 			err = p.convertTransaction(first+offset, payment)
 		}
@@ -71,7 +72,9 @@ func (p *parser) convertTransaction(index int, payment *Payment) error {
 	if err != nil {
 		return err
 	}
-	transfer.Memo, err = source.EncodeMemo()
+	if transfer.Memo, err = source.EncodeMemo(); err != nil {
+		transfer.Memo = p.Message.EncodeIdentifyingMemo(index)
+	}
 	payment.isCopy = isCopy(source)
 	if err := cmp.Or(checkInstructions(source, p.network.Name), err); err != nil {
 		return permanentError{err}

@@ -36,7 +36,7 @@ func (f *File) computeStatedOrigin() string {
 	if f.hasReference() {
 		referenceDigest = formatDigest(getIDScope(f.network), f.network.Member, foldReference(f.options.Reference))
 	}
-	if f.hasReference() || len(f.Payments) > 1 {
+	if f.hasReference() || len(f.Payments) > 1 || f.Message != nil { // A MsgId identifies a message as a reference does a file.
 		idsDigest = formatDigest(f.listStatedIDs()...)
 	}
 	return operationbuilder.StatedOriginPrefix + referenceDigest + ":" + idsDigest
@@ -159,13 +159,24 @@ func (p *Plan) recheckRefusedRows(ctx context.Context) bool {
 }
 
 // repeatsFile reports whether payments, which equal some of unsentCount rows, are more than a coincidence: they are
-// several, and either equal half of the rows or include two consecutive entries, as two rows of one file are.
+// several, and either equal half of the rows or two of those equal consecutive entries, as two rows of one file do.
 func repeatsFile(payments []client.EqualPayment, unsentCount int) bool {
-	positions := make(map[uint64]bool, len(payments))
+	const severalRows = -1
+	rowsByPosition := make(map[uint64]int, len(payments))
 	for index := range payments {
-		positions[payments[index].Position] = true
+		for _, position := range append([]uint64{payments[index].Position}, payments[index].FilePositions...) {
+			if row, isListed := rowsByPosition[position]; isListed && row != index {
+				rowsByPosition[position] = severalRows
+			} else {
+				rowsByPosition[position] = index
+			}
+		}
 	}
-	hasConsecutive := slices.ContainsFunc(payments, func(payment client.EqualPayment) bool { return positions[payment.Position+1] })
+	hasConsecutive := false
+	for position, row := range rowsByPosition {
+		nextRow, hasNext := rowsByPosition[position+1]
+		hasConsecutive = hasConsecutive || (hasNext && (nextRow != row || row == severalRows))
+	}
 	return len(payments) > 1 && (2*len(payments) >= unsentCount || hasConsecutive)
 }
 

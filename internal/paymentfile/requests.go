@@ -107,6 +107,9 @@ func (p *Plan) prepareRequest(index int) {
 	request, network, deadline := &p.requests[index], p.file.network, p.file.Payments[index].deadline
 	id := p.history.payments[index].getNextID()
 	request.ID, p.Results[index].ID = id, id
+	if statedID := p.file.Payments[index].Transfer.ID; p.file.Message == nil && statedID != "" && statedID != id {
+		request.Label = iso20022.FormatRetryLabel(statedID)
+	}
 	now := network.Reference.Time
 	expiresAt := cmp.Or(request.ExpiresAt, now.Add(time.Duration(network.DefaultLifetimeMs)*time.Millisecond))
 	latest := now.Add(time.Duration(network.MaxLifetimeMs) * time.Millisecond)

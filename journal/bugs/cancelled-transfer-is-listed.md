@@ -6,4 +6,9 @@ Found by an independent tester (a model), testing the ledger's rules.
 
 **Cause.** The text predated cancellations that hold their attempt.
 
-**Fix.** The description states the actual rule, which is the more useful one: hiding the row would remove an acknowledged transfer from every listing. No code changed, so no new test exists.
+**Fix.** The description was changed first, to keep an acknowledged transfer in the listing. But whether a cancelled ID had a row still depended on the node that cancelled it, so a reconciliation could rely on neither.
+The listing now omits every cancellation, as the released description says.
+
+**Cost.** A cancelled transfer is found by its `rejection` event, a look-up or a search, and no longer with `status=rejected`.
+
+**Test.** `TestCancellationEndsAPendingOrUnusedID`.

@@ -12,3 +12,6 @@ Found by an independent tester (a model), testing a record of clients' requests.
 Omitting every such row would hide true rejections, and keeping other members' markers needs a new format of the member history.
 
 **Replaced**, with its test, by [a rule that needs no other member's entries](superseded-rejection-returns-after-pruning.md).
+
+**What that left.** For an ID that was retried before protocol version 4, the row could contradict the look-up at the same node. Omitting it again would bring back the row after pruning.
+Such a row now has `is_superseded`. A node that has pruned the later attempt cannot set it, and its look-up gives 410. `TestCreditorListsTheSameAttemptsWithAnyRetention` checks the mark.

@@ -23,23 +23,16 @@ var apiReproducers = map[string]func(*testing.T) bool{
 
 	"evicted-total-permits-excess-return": isExcessReturnPaidAfterEviction,
 
-	"creditor-lists-superseded-rejection":  isSupersededRejectionListed,
-	"listing-omits-undetermined-rows":      isUndeterminedRowOmitted,
-	"receipt-amount-changes-with-currency": isReceiptAmountChangedByNewCurrency,
-
-	"format-1-memo-misses-returns":              isFormat1PaymentMissedByReturn,
-	"lost-memo-key-blocks-returns-by-reference": isReturnByReferenceRefusedAfterKeyLoss,
-	"reserved-message-looks-paid":               isReservedMessageEqualToPaidOne,
+	"listing-omits-undetermined-rows": isUndeterminedRowOmitted,
 
 	"version-3-revocation-ends-no-payment": isSentTransferPaidAfterVersion3Revocation,
 	"version-3-exchange-gets-ds02":         isUnrelatedExchangeRejectedAfterRevocation,
 	"decline-cannot-be-confirmed":          isDeclineUnconfirmedAfterRestore,
 
-	"released-command-check-is-heuristic": isBulkRequestRefusedForOneEqualRow,
-	"cancellation-uses-up-retries":        isRetryRefusedAfterCancellations,
-	"failover-refused-for-undated-ids":    isFailoverRefusedForUndatedID,
-	"undecryptable-memo-is-final":         isUndecryptableMemoPaid,
-	"audit-omits-checks":                  isUnsignedTransferAudited,
+	"go-user-agent-lookup-gets-conflict": isLookupOfGoProgramRefused,
+	"failover-refused-for-undated-ids":   isFailoverRefusedForUndatedID,
+	"undecryptable-memo-is-final":        isUndecryptableMemoPaid,
+	"audit-omits-checks":                 isUnsignedTransferAudited,
 
 	"removed-machine-reaches-lagging-node": isDeclineOfRemovedNodeStored,
 	"daily-limit-overcharges":              isInterruptedRequestCharged,

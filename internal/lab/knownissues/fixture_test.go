@@ -80,3 +80,5 @@ func enactChange(t *testing.T, testLedger *apitest.Ledger, change *governance.Ch
 func newAcceptancePolicy(member protocol.MemberIndex) protocol.Operation {
 	return protocoltest.NewPolicy(1000, member, protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 7200})
 }
+
+func ignoreProgress(int) {}

@@ -104,3 +104,9 @@ func newFormat1Account(path, id string) *Element {
 	}
 	return newText(path+"/Id/Othr/Id", id)
 }
+
+// DescribeFormat1Memo reports whether release 0.1.0 wrote memo, which then lacks InstdAmt and ClrSysRef, and whether it shortened a text.
+func DescribeFormat1Memo(memo string) (isFormat1, isTruncated bool) {
+	decoded := decodeFormat1Memo(memo)
+	return decoded != nil, decoded != nil && decoded.Details.IsTruncated
+}

@@ -285,6 +285,9 @@ func (p *parser) addSection(section *Element, namespace string) error {
 	case section.Name == names.header && message.groupHeader == nil:
 		message.groupHeader, message.Definition = section, names.findDefinition(namespace)
 	case p.originalGroup == nil && (names.name == TypeReturn && section.Name == "OrgnlGrpInf" || names.name == TypeRecall && section.Name == "OrgnlGrpInfAndCxl"):
+		if len(message.Transactions) > p.underlyingStartCount {
+			return fmt.Errorf("%s follows a %s; move it before the first one", section.Name, names.transaction)
+		}
 		p.originalGroup = names.omitTotals(section)
 		return checkRepeats(section)
 	case names.name == TypeRecall && section.Name == "CtrlData" && message.controlData == nil:

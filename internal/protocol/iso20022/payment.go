@@ -21,6 +21,8 @@ const (
 	// MemoPrefix starts the JSON form of every Payment, in every format version.
 	MemoPrefix      = `{"format_version":`
 	namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
+	// ReservedInstruction marks the pacs.008 of an unpaid transfer. Unlike an element, it is valid under every version of the schema.
+	ReservedInstruction = `<?lindqvist transfer-status="reserved"?>`
 )
 
 // Payment is one transaction with everything in its message that applies to it: a pacs.008 of one
@@ -37,6 +39,8 @@ type Payment struct {
 	Transaction *Element `json:"payment"`
 	// Supplements holds the SplmtryData elements of the message.
 	Supplements []*Element `json:"supplements,omitzero"`
+	// IsReserved makes WriteXML add ReservedInstruction. No memo can set it.
+	IsReserved bool `json:"-"`
 }
 
 // GetPayment returns the transaction with the given index.
@@ -51,6 +55,23 @@ func (m *Message) GetPayment(index int) (*Payment, error) {
 		return payment, nil
 	}
 	return payment, json.Unmarshal([]byte(m.Transactions[index].encoded), payment.Transaction)
+}
+
+// EncodeIdentifyingMemo returns a memo that is equal, as a payment, to the transaction with the given index, or "" if none fits.
+// It omits the sections that a transaction need not have had when it was paid.
+func (m *Message) EncodeIdentifyingMemo(index int) string {
+	payment, err := m.GetPayment(index)
+	if err != nil {
+		return ""
+	}
+	payment.BusinessHeader, payment.Supplements = nil, nil
+	payment.GroupHeader = newParent(m.messageType.header, payment.GroupHeader.FindChild("MsgId"))
+	memo, err := payment.EncodeMemo()
+	if err != nil {
+		payment.Transaction = payment.Transaction.omitChildren("RmtInf", supplementElement)
+		memo, _ = payment.EncodeMemo() // It is empty after an error.
+	}
+	return memo
 }
 
 // EncodeMemo returns the JSON form, compressed if it would exceed a memo. It never shortens a payment.
@@ -156,11 +177,14 @@ func (p *Payment) WriteXML(output io.Writer) error {
 	if p.BusinessHeader != nil {
 		root = &Element{Name: "Envelope", Children: []*Element{p.BusinessHeader, root}}
 	}
+	if p.IsReserved {
+		return writeDocument(output, root, ReservedInstruction+"\n")
+	}
 	return writeDocument(output, root)
 }
 
-func writeDocument(output io.Writer, root any) error {
-	_, err := io.WriteString(output, xml.Header)
+func writeDocument(output io.Writer, root any, prologLines ...string) error {
+	_, err := io.WriteString(output, xml.Header+strings.Join(prologLines, ""))
 	encoder := xml.NewEncoder(output)
 	encoder.Indent("", "  ")
 	return cmp.Or(err, encoder.Encode(root), encoder.EncodeToken(xml.CharData("\n")), encoder.Close())

@@ -28,11 +28,11 @@ type StatementEntry struct {
 	Kind                   protocol.OperationKind
 	ID, Amount, Reason     string
 	IsDebit, IsReservation bool
-	// OriginalID identifies the transfer that the entry decides or returns. Memo, Debtor and Creditor are then
+	// OriginalID identifies the transfer that the entry decides or returns. Memo, Label, Debtor and Creditor are then
 	// those of that transfer.
-	OriginalID, Memo string
-	Debtor, Creditor Agent
-	IsMemoUnreadable bool
+	OriginalID, Memo, Label string
+	Debtor, Creditor        Agent
+	IsMemoUnreadable        bool
 }
 
 // StatementWriter writes one camt.053.001.08 in constant memory.
@@ -115,7 +115,7 @@ func (e *StatementEntry) buildDetails() *Element {
 		note = "This node cannot read the memo, so the identifiers and parties are missing."
 	}
 	if !IsUETROf(uetr, transferID) {
-		uetr = transferID
+		uetr = selectUETR(e.Label, transferID)
 	}
 	return newParent("NtryDtls/TxDtls",
 		newParent("Refs", source.FindChild("PmtId/InstrId"), source.FindChild("PmtId/EndToEndId"), newUETR(uetr), source.FindChild("PmtId/TxId"),

@@ -8,14 +8,16 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/google/uuid"
 )
 
 // Transfer is what the ledger records of a payment.
 type Transfer struct {
 	Money
-	ID, DebitAccount, CreditAccount, Memo string
-	Debtor, Creditor                      Agent
-	Time                                  time.Time
+	ID, DebitAccount, CreditAccount, Memo, Label string
+	Debtor, Creditor                             Agent
+	Time                                         time.Time
 }
 
 // BuildPayment returns the pacs.008 transaction in the memo. If the memo holds only party data, the fields of format 1
@@ -37,7 +39,7 @@ func (t *Transfer) BuildPayment() *Payment {
 	if memo := decodeFormat1Memo(t.Memo); memo != nil {
 		transaction, messageID, settlementDate = memo.buildCreditTransfer(), memo.MessageID, cmp.Or(memo.Details.SettlementDate, settlementDate)
 	}
-	transaction.FindChild("PmtId").insertBefore(nil, newUETR(t.ID), newText("ClrSysRef", reference))
+	transaction.FindChild("PmtId").insertBefore(nil, newUETR(selectUETR(t.Label, t.ID)), newText("ClrSysRef", reference))
 	transaction.insertBefore([]string{"InstdAmt", "XchgRate", "ChrgBr"},
 		newAmount("IntrBkSttlmAmt", t.Money), newText("IntrBkSttlmDt", settlementDate))
 	transaction.insertBefore([]string{"Cdtr"},
@@ -49,7 +51,7 @@ func (t *Transfer) BuildPayment() *Payment {
 
 // BuildVerifiedPayment is BuildPayment for a reader that books the result. The debtor can write any memo, so
 // it fails if the amount, the UETR or an account contradicts the ledger. Where the stated agents are not the two
-// members, as isMember decides, it names those as InstgAgt and InstdAgt.
+// members, as isMember decides, it names those as InstgAgt and InstdAgt. A ClrSysRef in the form of an ID becomes the transfer's.
 func (t *Transfer) BuildVerifiedPayment(isMember func(agent Agent, name string) bool) (*Payment, error) {
 	payment := t.BuildPayment()
 	if amount := payment.Transaction.FindChild("IntrBkSttlmAmt"); !amount.HasAmount(t.Money) {
@@ -60,6 +62,10 @@ func (t *Transfer) BuildVerifiedPayment(isMember func(agent Agent, name string) 
 	}
 	if uetr := payment.Transaction.GetValue("PmtId/UETR"); uetr != "" && !IsUETROf(uetr, t.ID) {
 		return nil, fmt.Errorf("PmtId/UETR is %.40q, but the transfer has the ID %s, which is no retry of it", uetr, t.ID)
+	}
+	// A return that copies the reference would name the transfer with that ID.
+	if reference := payment.Transaction.FindChild("PmtId/ClrSysRef"); reference != nil && uuid.Validate(strings.TrimSpace(reference.Text)) == nil {
+		reference.Text = FormatClearingReference(t.ID)
 	}
 	bicName := "BICFI"
 	if payment.Definition == "pacs.008.001.02" {

@@ -103,6 +103,8 @@ type State struct {
 	Marker protocol.Predecessor
 	// IsPermanent is set if the state is the outcome of its ID, and the activation of protocol version 4 is final.
 	IsPermanent bool
+	// IsSuperseded is set only in a creditor's listing, for an attempt before protocol version 4 whose ID has another outcome.
+	IsSuperseded bool
 }
 
 // HasPosition reports whether Position and Outcome are set.

@@ -49,7 +49,7 @@ func (f bulkFormat[T]) readItems(s *submissionService, writer http.ResponseWrite
 	body := &scheduledBody{ReadCloser: request.Body, ctx: request.Context(), service: s, hasDecisions: f.kind.IsDecision()}
 	defer body.permit.Release()
 	request.Body = body
-	builder := &transferBuilder{service: s, mayServeReleasedCommand: mayBeReleasedFileRequest(request)}
+	builder := &transferBuilder{service: s, mayServeReleasedCommand: mayBeReleasedFileRequest(request), refusesWholeRequest: hasReleasedCommandHeaders(request)}
 	err := decodeBulk(writer, request, f.arrayName, func(item *T, err error) {
 		var operation protocol.Operation
 		if err == nil {
@@ -60,7 +60,7 @@ func (f bulkFormat[T]) readItems(s *submissionService, writer http.ResponseWrite
 		}
 		bulk.addItem(operation, err)
 	})
-	return cmp.Or(err, explainUnrequestedCheck(builder.requestErr))
+	return cmp.Or(err, builder.requestErr)
 }
 
 // serveBulk responds with all results at once, in the order of the items.

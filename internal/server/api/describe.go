@@ -112,6 +112,7 @@ func (s *queryService) describeState(state outbox.State) client.Operation {
 		ExpiresAt: time.UnixMilli(operation.ExpiresAtMs).UTC(),
 		Status:    client.Status(state.Status.String()),
 	}
+	description.IsSuperseded = state.IsSuperseded
 	configuration := s.selectConfiguration(&state)
 	description.DebitAccount, description.Creditor, description.CreditAccount = receiptbuilder.DescribeAccounts(configuration, operation)
 	details, statedReason := receiptbuilder.DescribeDetails(configuration, operation)

@@ -23,7 +23,7 @@ func (s *queryService) newDuplicateCheck() *duplicatecheck.Check {
 	return duplicatecheck.NewCheck(duplicatecheck.Index{Self: s.Self, Keyring: s.Keyring}, s.Network, s.Store, s.PredecessorIDs)
 }
 
-// separablePaymentError refuses a row that its file's command may send again at once, as a separate payment.
+// separablePaymentError refuses a row that its file's command may send again at once, as a separate payment or another row of that file.
 type separablePaymentError struct{ error }
 
 func (e separablePaymentError) Unwrap() error { return e.error }
@@ -34,8 +34,9 @@ type transferBuilder struct {
 	check   *duplicatecheck.Check // Nil until a transfer needs it.
 	// mayServeReleasedCommand is the result of mayBeReleasedFileRequest.
 	mayServeReleasedCommand bool
-	// requestErr refuses the whole request, since a released file command repeats a refused item in a request of another form.
-	requestErr error
+	// refusesWholeRequest makes the first refusal by an unrequested check requestErr, so that a released file command pays no part of a paid file.
+	refusesWholeRequest bool
+	requestErr          error
 }
 
 // buildTransfer is submissionService.buildOperation, with the duplicate check that transfer asks for.
@@ -45,7 +46,9 @@ func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (proto
 		return b.sealCheckedTransfer(operation, *transfer.DuplicateCheck)
 	} else if err == nil && b.mayServeReleasedCommand && mayBeReleasedRow(&operation) {
 		operation, err = b.sealCheckedTransfer(operation, client.DuplicateCheck{Origin: duplicatecheck.ReleasedCommandOrigin})
-		b.requestErr = cmp.Or(b.requestErr, err)
+		if err = explainUnrequestedCheck(err); b.refusesWholeRequest {
+			b.requestErr = cmp.Or(b.requestErr, err)
+		}
 		return operation, err
 	} else if err == nil && b.service.mayAdmitVersion3Expiry() {
 		operation.SetVersion3Request(true, nil)
@@ -57,7 +60,7 @@ func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, opti
 	payment, err := b.checkTransfer(&operation, options)
 	if payment != nil && !payment.IsUnpaid {
 		err = newEqualPaymentProblem("the transfer %s; if it is a new payment, allow equal payments", b.service.describeEqualPayment(payment))
-		if payment.MayBeSeparate {
+		if payment.HasStatedID {
 			err = separablePaymentError{err}
 		}
 	}
@@ -130,7 +133,7 @@ func (s *submissionService) describeEqualPayment(payment *duplicatecheck.Payment
 	description := client.EqualPayment{
 		ID: payment.Operation.ID.String(), Status: client.StatusFinal, Position: payment.Position,
 		Time: s.Network.GetSlotTime(payment.Slot), HasOrigin: payment.HasOrigin, RetriedID: payment.RetriedID,
-		HasStatedID: payment.HasStatedID, MayBeSeparate: payment.MayBeSeparate,
+		HasStatedID: payment.HasStatedID, MayBeSeparate: payment.MayBeSeparate, FilePositions: payment.FilePositions,
 	}
 	if payment.IsReserved {
 		description.Status = client.StatusReserved

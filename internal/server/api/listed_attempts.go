@@ -45,6 +45,7 @@ func (s *queryService) resolveRow(entry ledger.Entry, cache idStates) (row outbo
 	if hasRow || key.Member == s.Self || isOwnAttempt {
 		return current, hasRow, nil
 	}
+	row.IsSuperseded = true
 	hasRow, err = s.Store.IsDecidingOwnEntry(entry)
 	return row, hasRow, err
 }
@@ -83,8 +84,12 @@ func (s *queryService) isOwnOutcomeUndetermined(key protocol.OperationKey, looku
 	})
 }
 
-// addHistoryEntry adds entry, or the transfer that it decides, unless another attempt of that ID supersedes it.
+// addHistoryEntry adds entry, or the transfer that it decides, unless another attempt of that ID supersedes it. A cancellation has
+// no row, since it holds its transfer only if it went through the node that had that.
 func (l *transferListing) addHistoryEntry(entry ledger.Entry, cache idStates) (err error) {
+	if entry.Operation.Kind == protocol.KindCancellation {
+		return nil
+	}
 	if entry.Operation.Kind.IsDecision() {
 		link, _ := entry.Operation.DecodeLink() // Execution decoded it.
 		if entry, err = l.Store.ReadOwnEntry(link.Position); err != nil {

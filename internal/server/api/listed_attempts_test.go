@@ -111,6 +111,9 @@ func TestCreditorListsTheSameAttemptsWithAnyRetention(t *testing.T) {
 	}
 	s.requireViews("[final] [] [final]", redirected, s.debtor)
 	requireRows()
+	for _, row := range must(s.creditor.Client.ListTransfers(t.Context(), client.TransferQuery{})).Transfers {
+		require.True(t, row.IsSuperseded, "the look-up of %s shows another attempt", row.ID)
+	}
 	s.PruneHistory(s.creditor)
 	require.Contains(t, s.sendRequest(s.creditor, getOperationPath(redirected), nil).summary, "410")
 	requireRows()

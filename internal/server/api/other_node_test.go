@@ -140,3 +140,16 @@ func TestRequestCannotFollowARepeatWhoseEarlierRowsAreAtAnotherNode(t *testing.T
 		})
 	}
 }
+
+func TestRowWithAShortLifetimeWaitsForNoBarrier(t *testing.T) {
+	t.Parallel()
+	testLedger, primary, _ := startCurrentSecondary(t)
+	row, isSubmitted := newRowRequest("100"), false
+	plan := planRows(t, laggingNode{primary.Client, sync.OnceFunc(func() {
+		_, err := primary.Client.GetTransfer(t.Context(), primary.Member, row.ID, client.Options{})
+		isSubmitted = err == nil
+		testLedger.StartFinalizingWithHeartbeat()
+	})}, paymentfile.Options{ExpiresAt: testLedger.GetTime().Add(20 * time.Second)}, row)
+	require.NoError(t, sendPlan(t, plan, true))
+	require.True(t, isSubmitted)
+}

@@ -126,7 +126,7 @@ func TestCancellationEndsAPendingOrUnusedID(t *testing.T) {
 		outcome.Memo = ""
 		require.Equal(t, outcome, must(s.archive.Client.GetTransfer(ctx, outcome.Debtor, id, client.Options{})))
 	}
-	s.requireViews("[rejected] [rejected] [rejected]", pending, s.debtor)
+	s.requireViews("[] [] [rejected]", pending, s.debtor)
 	s.requireResponse("409 id", s.debtor, "/v1/transfers", convertToTransferRequest(newScenarioTransfer(1, 600)))
 }
 

@@ -33,11 +33,18 @@ func explainUnrequestedCheck(err error) error {
 	return &explained
 }
 
+// hasReleasedCommandHeaders reports whether request has Go's default User-Agent, since those commands send no header that names them.
+// Unlike other Go programs they disable compression, but a proxy can enable it.
+func hasReleasedCommandHeaders(request *http.Request) bool {
+	isProxied := request.Header.Get("X-Forwarded-For")+request.Header.Get("Forwarded")+request.Header.Get("Via") != ""
+	return strings.HasPrefix(request.UserAgent(), "Go-http-client/") && (isProxied || request.Header.Get("Accept-Encoding") != "gzip")
+}
+
 // checkReleasedLookups refuses request if a file command of releases 0.1.0 to 0.3.0 can have sent it, and one of states is a
 // row that a later command has retried. Those commands know no retry ID, so they would report the row as unpaid.
-// They send no header that names them, so they are recognized by Go's default User-Agent, or for a list of IDs by none.
+// A list of IDs counts as theirs also without a User-Agent.
 func (s *queryService) checkReleasedLookups(request *http.Request, isIDList bool, states ...outbox.State) error {
-	mayBeCommand := strings.HasPrefix(request.UserAgent(), "Go-http-client/") || (isIDList && request.UserAgent() == "")
+	mayBeCommand := hasReleasedCommandHeaders(request) || (isIDList && request.UserAgent() == "")
 	if request.Header.Get(client.ExplicitChecksHeader) == "true" || !mayBeCommand {
 		return nil
 	}

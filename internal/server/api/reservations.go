@@ -117,6 +117,15 @@ func (s *queryService) openEntryMemo(operation *protocol.Operation, outcome prot
 
 // openOriginalMemo is openMemo for the transfer that linked names. The member must be a party, and linked must be applied.
 func (s *queryService) openOriginalMemo(linked *protocol.Operation) (text string, isUnreadable bool, _ error) {
+	transfer, err := s.readOriginal(linked)
+	if transfer == nil {
+		return "", false, err
+	}
+	return s.openMemo(transfer)
+}
+
+// readOriginal returns the transfer of openOriginalMemo, or nil.
+func (s *queryService) readOriginal(linked *protocol.Operation) (*protocol.Operation, error) {
 	link, _ := linked.DecodeLink() // Execution decoded it.
 	transfer, err := s.Store.ReadOwnEntry(link.Position)
 	if pruned, isPruned := errors.AsType[*statestore.PrunedError](err); isPruned {
@@ -124,15 +133,15 @@ func (s *queryService) openOriginalMemo(linked *protocol.Operation) (text string
 			"repeat the request when history.member_gaps in its status is empty, or use a token without the scope read_memos%s",
 			linked.Kind, linked.ID, link.ID, link.Position, s.describeStalledBackfill())
 		problem.AvailableFrom = s.describePruned(pruned).AvailableFrom
-		return "", false, problem
+		return nil, problem
 	} else if errors.Is(err, statestore.ErrOutOfRange) {
-		return "", false, nil // linked is tentative, and this node has not committed the transfer.
+		return nil, nil // linked is tentative, and this node has not committed the transfer.
 	} else if err != nil {
-		return "", false, err
+		return nil, err
 	} else if transfer.Operation.Hash != link.Hash {
-		return "", false, nil // linked is of an abandoned branch, and the final ledger has another entry at link.Position.
+		return nil, nil // linked is of an abandoned branch, and the final ledger has another entry at link.Position.
 	}
-	return s.openMemo(transfer.Operation)
+	return transfer.Operation, nil
 }
 
 func (s *queryService) listReservations(writer http.ResponseWriter, request *http.Request) error {

@@ -134,7 +134,10 @@ func TestOnlyAPossibleReleasedCommandIsRefusedTheIDOfARetriedRow(t *testing.T) {
 	r.expectReport(r.debtor, formatEditedTransfer(1, "10.00", "2000000"), "RJCT: RJCT/AM04")
 	must(r.debtor.SubmitMessage(t.Context(), []byte(formatTransferMessage(1)), client.MessageOptions{RetriesRejected: true}, client.Options{Wait: true}))
 	for userAgent, expectedStatus := range map[string]int{"curl/8.5.0": http.StatusOK, "Go-http-client/1.1": http.StatusConflict, "": http.StatusConflict} {
-		response := sendRequest(r.Nodes[0], http.MethodGet, "/v1/transfers/known?ids="+apitest.FormatUETR(1), "", "User-Agent", userAgent, client.ExplicitChecksHeader, "")
+		response := sendRequest(r.Nodes[0], http.MethodGet, "/v1/transfers/known?ids="+apitest.FormatUETR(1), "", "User-Agent", userAgent, "Accept-Encoding", "identity")
 		require.Equal(t, expectedStatus, response.status, "User-Agent %q: %s", userAgent, response.body)
 	}
+	path := "/v1/transfers/member-000/" + apitest.FormatUETR(1)
+	require.Equal(t, http.StatusOK, sendRequest(r.Nodes[0], http.MethodGet, path, "").status, "the defaults of net/http")
+	require.Equal(t, http.StatusConflict, sendRequest(r.Nodes[0], http.MethodGet, path, "", "X-Forwarded-For", "127.0.0.1").status)
 }

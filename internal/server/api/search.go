@@ -194,6 +194,9 @@ func (s *queryService) readSearchPage(ctx context.Context, query client.SearchQu
 		}
 	}
 	page = client.SearchPage{Checkpoint: s.describeCheckpoint(found.Head, isCurrent), LacksMemoKey: s.Keyring.LacksAnyKey()}
+	if page.LacksMemoKey {
+		page.LacksMemoKeyUntil = s.findEndOfMissingKeys(found.Head.Configuration)
+	}
 	if found.NextCursor != nil {
 		page.NextCursor = strconv.FormatUint(*found.NextCursor, 10)
 	}

@@ -110,7 +110,7 @@ func (s *queryService) describeStatementMessage(account accountRequest, query *s
 	}, cmp.Or(firstErr, lastErr)
 }
 
-func (s *queryService) describeStatementLine(line *statestore.StatementLine, currency protocol.CurrencyCode, omitMemo bool) (_ *iso20022.StatementEntry, err error) {
+func (s *queryService) describeStatementLine(line *statestore.StatementLine, currency protocol.CurrencyCode, omitMemo bool) (*iso20022.StatementEntry, error) {
 	operation := line.Entry.Operation
 	entry := &iso20022.StatementEntry{
 		Position: line.Entry.Position, Time: s.Network.GetSlotTime(line.Entry.Slot), Kind: operation.Kind, ID: operation.ID.String(),
@@ -119,13 +119,17 @@ func (s *queryService) describeStatementLine(line *statestore.StatementLine, cur
 	if operation.Kind.IsLinked() {
 		link, _ := operation.DecodeLink() // Execution decoded it.
 		entry.OriginalID, entry.Reason, entry.Debtor, entry.Creditor = link.ID.String(), link.Reason, s.describeAgent(link.Debtor), s.describeAgent(link.Creditor)
-		if !omitMemo {
-			entry.Memo, entry.IsMemoUnreadable, err = s.openOriginalMemo(operation)
+		if omitMemo {
+			return entry, nil
 		}
-		return entry, err
+		original, err := s.readOriginal(operation)
+		if original == nil {
+			return entry, err
+		}
+		return entry, s.addTransferContent(entry, original)
 	}
 	if !omitMemo {
-		if entry.Memo, entry.IsMemoUnreadable, err = s.openMemo(operation); err != nil {
+		if err := s.addTransferContent(entry, operation); err != nil {
 			return nil, err
 		}
 	}
@@ -137,6 +141,12 @@ func (s *queryService) describeStatementLine(line *statestore.StatementLine, cur
 		entry.Debtor, entry.Creditor = entry.Creditor, entry.Debtor
 	}
 	return entry, nil
+}
+
+func (s *queryService) addTransferContent(entry *iso20022.StatementEntry, transfer *protocol.Operation) (err error) {
+	entry.Label = string(transfer.Extensions.GetValue(protocol.ExtensionLabel))
+	entry.Memo, entry.IsMemoUnreadable, err = s.openMemo(transfer)
+	return err
 }
 
 func (s *queryService) describeAgent(index protocol.MemberIndex) iso20022.Agent {

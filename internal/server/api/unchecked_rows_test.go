@@ -57,13 +57,14 @@ func TestOnlyTheRequestOfAReleasedFileCommandGetsAnUnrequestedDuplicateCheck(t *
 		id             uuid.UUID
 		header         http.Header
 		expectedStatus int
+		isRefused      bool
 	}{
-		"released command": {path, uuid.New(), http.Header{"User-Agent": {releasedAgent}}, http.StatusConflict},
-		"behind a proxy":   {path, uuid.New(), http.Header{"User-Agent": {"gateway/1"}, "Accept-Encoding": {"gzip"}}, http.StatusConflict},
-		"after a 413":      {path + "&timeout=30s&wait=reserved", uuid.New(), http.Header{}, http.StatusConflict},
-		"with memos":       {"/v1/transfers/bulk", uuid.New(), http.Header{}, http.StatusOK},
-		"dated ID":         {path, must(uuid.NewV7()), http.Header{}, http.StatusOK},
-		"explicit checks":  {path, uuid.New(), http.Header{client.ExplicitChecksHeader: {"true"}}, http.StatusOK},
+		"released command": {path, uuid.New(), http.Header{"User-Agent": {releasedAgent}}, http.StatusConflict, true},
+		"behind a proxy":   {path, uuid.New(), http.Header{"User-Agent": {"gateway/1"}, "Accept-Encoding": {"gzip"}}, http.StatusOK, true},
+		"after a 413":      {path + "&timeout=30s&wait=reserved", uuid.New(), http.Header{"User-Agent": {releasedAgent}}, http.StatusConflict, true},
+		"with memos":       {"/v1/transfers/bulk", uuid.New(), http.Header{}, http.StatusOK, false},
+		"dated ID":         {path, must(uuid.NewV7()), http.Header{}, http.StatusOK, false},
+		"explicit checks":  {path, uuid.New(), http.Header{client.ExplicitChecksHeader: {"true"}}, http.StatusOK, false},
 	} {
 		transfer, recorder := newRemittance(), httptest.NewRecorder()
 		transfer.ID = test.id.String()
@@ -74,8 +75,8 @@ func TestOnlyTheRequestOfAReleasedFileCommandGetsAnUnrequestedDuplicateCheck(t *
 		request.Header.Set("Content-Type", "application/json")
 		node.Handler.ServeHTTP(recorder, request)
 		require.Equal(t, test.expectedStatus, recorder.Code, "%s: %s", name, recorder.Body)
-		require.NotContains(t, recorder.Body.String(), `"error"`, name)
-		require.Equal(t, recorder.Code == http.StatusConflict, bytes.Contains(recorder.Body.Bytes(), []byte(client.ExplicitChecksHeader)), name)
+		require.Equal(t, test.isRefused && recorder.Code == http.StatusOK, bytes.Contains(recorder.Body.Bytes(), []byte(`"error"`)), name)
+		require.Equal(t, test.isRefused, bytes.Contains(recorder.Body.Bytes(), []byte(client.ExplicitChecksHeader)), name)
 	}
 	transfer := newRemittance()
 	transfer.ID = uuid.NewString()

@@ -33,6 +33,8 @@ type Payment struct {
 	HasStatedID bool
 	// MayBeSeparate is set if they also share neither a reference nor a MsgId.
 	MayBeSeparate bool
+	// FilePositions has the positions of the latest equal entries with the origin of the equal operation, if MayBeSeparate is set.
+	FilePositions []uint64
 	// IsUnpaid marks an attempt under another stated ID that refuses nothing, but can show that a file is repeated.
 	IsUnpaid bool
 	// exemptRetryIDs has the retry IDs of the later attempts that passed this payment, if it may be separate.

@@ -39,7 +39,7 @@ func hashOrigin(name string) (origin protocol.Origin) {
 }
 
 // parseOrigin returns the origin with name, and whether it is that of a file with stated IDs. The only row of a
-// file without a reference has the zero Origin, so that execution lets equal ones pay at the same time.
+// CSV file without a reference has the zero Origin, so that execution lets equal ones pay at the same time.
 func parseOrigin(name string) (origin protocol.Origin, isStatedFile bool) {
 	digests, isStatedFile := strings.CutPrefix(name, operationbuilder.StatedOriginPrefix)
 	if !isStatedFile {

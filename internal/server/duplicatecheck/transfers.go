@@ -28,6 +28,9 @@ const (
 // maxSeparatePaymentCount bounds the separate payments that a search passes for one with the reference of the transfer.
 const maxSeparatePaymentCount = 256
 
+// maxFilePositionCount bounds the entries that listFilePositions examines.
+const maxFilePositionCount = 32
+
 // ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent.
 // No request can state it, because it is no UTF-8 text.
 const ReleasedCommandOrigin = "\xfe"
@@ -177,7 +180,28 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return cmp.Or(payment, s.unpaidAttempt), nil
+	if payment = cmp.Or(payment, s.unpaidAttempt); payment != nil && payment.MayBeSeparate {
+		payment.FilePositions, err = s.listFilePositions(payment)
+	}
+	return payment, err
+}
+
+// listFilePositions returns Payment.FilePositions. The position of payment can be that of a retry, or of one of several equal
+// rows, and is then not adjacent to those of the other rows of its file.
+func (s *transferSearch) listFilePositions(payment *Payment) (positions []uint64, _ error) {
+	paid, _ := payment.Operation.GetAttempt().GetFingerprint()
+	examinedCount := 0
+	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys("")...) {
+		if examinedCount++; err != nil || examinedCount > maxFilePositionCount {
+			return positions, err
+		}
+		if earlier := s.getOwnTransfer(entry.Operation); earlier != nil && s.isMatch(entry, earlier, "") {
+			if fingerprint, _ := earlier.GetFingerprint(); fingerprint.Origin == paid.Origin {
+				positions = append(positions, entry.Position)
+			}
+		}
+	}
+	return positions, nil
 }
 
 // findPayment returns the latest equal payment of another origin, if it counts. With a messageID it examines only

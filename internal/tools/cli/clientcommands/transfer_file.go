@@ -162,7 +162,7 @@ func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client,
 		command.PrintErrln("The rows were not compared with recent payments, which needs the scope submit.")
 	}
 	if flags.options.IsDryRun {
-		return errors.Join(e.printFileResults(command, plan.Results), plan.CheckDuplicates(), plan.CheckClosedAccounts())
+		return errors.Join(e.printFileResults(command, plan.Results), plan.CheckDuplicates(), plan.CheckClosedAccounts(), checkNodeCanPay(command.Context(), apiClient, plan))
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), submission.timeout-waitDuration)
 	defer cancel()
@@ -174,6 +174,18 @@ func (e *environment) sendFile(command *cobra.Command, apiClient *client.Client,
 	}
 	return errors.Join(e.reportFileResults(command, flags, plan), checkFileOutcome(plan.Results, submission.skipWait, sendErr),
 		plan.CheckDuplicates(), flags.checkFileIsUnchanged(data))
+}
+
+// checkNodeCanPay fails if the node would refuse the unsent payments of a dry run.
+func checkNodeCanPay(ctx context.Context, apiClient *client.Client, plan *paymentfile.Plan) error {
+	if !plan.HasUnsentPayments() {
+		return nil
+	}
+	status, err := apiClient.GetStatus(ctx)
+	if err == nil && status.PaymentProblem != "" {
+		return fmt.Errorf("the node cannot send the unsent payments: %s", status.PaymentProblem)
+	}
+	return err
 }
 
 // checkFileIsUnchanged fails if a regular file no longer holds data, as when its export was still running.

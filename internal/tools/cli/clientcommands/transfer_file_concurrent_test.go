@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestFileWaitsForTheEqualRowOfAPendingFileAndIsCheckedAgain(t *testing.T) {
@@ -21,14 +23,7 @@ func TestFileWaitsForTheEqualRowOfAPendingFileAndIsCheckedAgain(t *testing.T) {
 			t.Parallel()
 			ledger := startLedger(t, 1)
 			runFile(t, newExportCommand(t, "1 2 3")+" --no-wait")
-			resumeFinality := sync.OnceFunc(ledger.StartFinalizingWithHeartbeat)
-			startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
-				if ledger.Nodes[0].Handler.ServeHTTP(writer, request); request.URL.Path == "/v1/transfers/bulk" {
-					resumeFinality()
-				}
-			})
-			send := newExportCommand(t, amounts)
-			results := runFile(t, send)
+			results := runDuringStall(t, ledger, newExportCommand(t, amounts))
 			require.Equal(t, expected, formatStatuses(results))
 			for index := 0; index < len(results) && results[index].Status == client.StatusFinal; index++ {
 				require.False(t, results[index].IsRepeat)
@@ -60,4 +55,56 @@ func TestNodeOfRelease040GetsNoOriginForStatedIDs(t *testing.T) {
 	expectError(t, newExportCommand(t, "1 2"), "it equals payment")
 	expectError(t, newExportCommand(t, "1")+" --reference January", "it equals payment")
 	expectOutput(t, newExportCommand(t, "1"), "final")
+}
+
+// runDuringStall runs the file command line, and lets ledger finalize only after the command's first submission.
+func runDuringStall(t *testing.T, ledger *apitest.Ledger, line string) []paymentfile.Result {
+	resumeFinality := sync.OnceFunc(ledger.StartFinalizingWithHeartbeat)
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if ledger.Nodes[0].Handler.ServeHTTP(writer, request); request.URL.Path == "/v1/transfers/bulk" {
+			resumeFinality()
+		}
+	})
+	return runFile(t, line)
+}
+
+func TestMessageWithANewUETRIsNotPaidWhileTheFirstOneIsPending(t *testing.T) {
+	t.Parallel()
+	for messageID, expected := range map[string]string{"M1": "refused/AM05", "M2": "final"} {
+		t.Run(messageID, func(t *testing.T) {
+			t.Parallel()
+			ledger := connectLedger(t, apitest.NewMessageLedger(t, 1))
+			first := apitest.FormatTransferMessage(apitest.FormatCreditTransfer(1))
+			second := strings.NewReplacer(apitest.FormatUETR(1), apitest.FormatUETR(2), "<MsgId>M1", "<MsgId>"+messageID).Replace(first)
+			runFile(t, "transfer --no-wait --file "+writeFile(t, "first.xml", []byte(first)))
+			require.Equal(t, expected, formatStatuses(runDuringStall(t, ledger, "transfer --file "+writeFile(t, "second.xml", []byte(second)))))
+		})
+	}
+}
+
+func TestAppendedRowMayEqualAPendingRowOfItsFile(t *testing.T) {
+	t.Parallel()
+	ledger, content := startLedger(t, 1), addIDs(formatRows("1", "2"))
+	runFile(t, newFileCommand(t, content)+" --no-wait")
+	_, rows, _ := strings.Cut(addIDs(formatRows("2", "3")), "\n")
+	results := runDuringStall(t, ledger, newFileCommand(t, content+rows))
+	require.Equal(t, "final final final final", formatStatuses(results))
+	require.Less(t, *results[2].Position, *results[3].Position)
+}
+
+func TestCumulativeExportIsRefusedAfterARetryOrEqualRows(t *testing.T) {
+	t.Parallel()
+	for _, amounts := range []string{"1 2 2", "2 2", "1 1500000 3"} {
+		t.Run(amounts, func(t *testing.T) {
+			t.Parallel()
+			startLedger(t, 1).StartFinalizingWithHeartbeat()
+			send := newExportCommand(t, amounts)
+			runFile(t, send)
+			expectOutput(t, "account issue usd --amount 900000 --currency USD", "Status: final")
+			expectOutput(t, "account issue usd --amount 1 --currency USD", "Status: final")
+			expectOutput(t, send+" --retry-rejected", "final")
+			expectError(t, newExportCommand(t, amounts+" 10 11 12 13"), "it equals payment")
+			expectOutput(t, newExportCommand(t, "2 10 11 12 13"), "final")
+		})
+	}
 }
