@@ -10,6 +10,5 @@ Found by an independent tester (a model), testing what a faulty member can send.
 
 **Test.** `TestCancellationThatHoldsAnExpiryMarkerIsOnlyRejected`.
 
-## Rule for version 5
-
-None is needed for this bug. To keep a member from describing its own cancellation falsely, a batch could be invalid if a cancellation embeds an operation that has another key, or the kind of a cancellation, an expiry marker, a governance action, a token revocation or a fence.
+**No rule in version 5.** A batch could be invalid if a cancellation embeds an operation with another key or of a kind that cannot be cancelled. That was not added: every node already describes such an entry alike, it concerns only its signer's own ID,
+and the code for the entries of version 4 would have to stay.

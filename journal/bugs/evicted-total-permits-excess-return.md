@@ -6,11 +6,18 @@
 
 **Cause.** Execution cannot verify the stated total.
 
-**Open.** Execution decides the outcome, and version 4 is released. No code was tried.
+**Fix.** Partial. The client takes that total from a node, so a faulty node of another member could make an honest creditor return too much. The creditor's node now compares a stated total with its history, through the slot that the return names,
+and refuses a false one with `AM09`. In version 5, a return that states a total executes only with [that node's attestation](../decisions/payments/attested-ids.md).
 
-## Rule for version 5
+**Open.** A creditor can attest its own false total, with a modified node or its payment key. It gains nothing that a transfer would not give it, but the debtor sees returns above the amount. These designs were worked out, and none was built:
 
-Each member has the root of a sparse Merkle tree from a transfer's position to its evicted total. An eviction needs the path, which execution lacks, so evicted totals would instead have to be appended to a log per member, with proofs of the latest
-entry or of absence by position. That needs a design of its own, and a way to include the totals that version 4 has already evicted. No precise rule is proposed.
+| Design | Why it fails |
+|---|---|
+| A sparse Merkle tree of evicted totals | An eviction needs a path, which execution lacks. |
+| An append-only log of them, in the order of their positions | Absence is provable by two neighbors. But a later return must update a leaf, so each one outdates the proofs of all others in transit. The node needs a new index on disk, no released client could prove anything, and the totals that version 4 has evicted are missing. |
+| Packed totals without a limit | About 8 bytes each, but one member could then grow every node's memory without a bound. |
+| A filter of the positions that had a return | It fills up, and then refuses honest returns for good, which is the bug that the stated total fixed. |
 
-**Test.** `TestKnownIssuesOfTheAPIStillShow/evicted-total-permits-excess-return` shows what is open.
+**Cost.** On version 5, another member's node refuses a return that states a total.
+
+**Tests.** `TestFalseTotalPaysAtNoNode`. `TestKnownIssuesOfTheAPIStillShow/evicted-total-permits-excess-return` shows what is open.

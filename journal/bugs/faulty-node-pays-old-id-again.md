@@ -6,23 +6,19 @@
 
 **Cause.** Execution forgets an ID after the window. Only the receiving node checked older history.
 
-**Fix.** Partial. A producer looks up the IDs of each batch that a node relays for another member. It drops the batch if a replay could give one a second entry, or if it lacks the history to tell. An ID that is dated within the
+**Fix in the node.** A producer looks up the IDs of each batch that a node relays for another member. It drops the batch if a replay could give one a second entry, or if it lacks the history to tell. An ID that is dated within the
 newer half of the window needs no look-up. The audit lists every ID that took effect after an earlier outcome. It still exits with 0, since any member could otherwise fail every later audit and a closing's check with its own IDs.
 
 Giving `send-batch.js` the Go client's rule was rejected: it learns whose node it uses from that node, which can lie.
 
-**Open.** A faulty producer can put such a batch into its own block. Honest nodes cannot refuse that block, because validity must not depend on what a node has pruned.
+A faulty producer can still put such a batch into its own block on version 4. Honest nodes cannot refuse that block, because validity must not depend on what a node has pruned.
 
-**Cost.** One ID look-up per relayed operation with an old or undated ID; not measured. If every producer has pruned, such an operation pays only through its member's own node. The drop is counted as `old_id`.
+**Fix in version 5.** An ID that may have a forgotten entry gets a position only in a batch that [a node of its member has attested](../decisions/payments/attested-ids.md). That file has the options, and the one case that is left on a ledger from before version 4.
 
-**Tests.** `TestProducersDropAnOldIDThatAnotherMemberRelays`, `TestBatchMayRepeatOnlyAnIDThatExecutionForgetsDuringItsLifetime`, `TestAuditReportsAnIDThatPaysTwice`, `TestPaymentAfterAFailureIsARepeatOnlyInVersion4`.
+**The same mistake.** A peer could forward a client's batch with one expired operation and one old ID to the debtor's node. That node adopted the first and sent the whole batch, which producers took for checked. On a successor it
+also adopted an ID of the predecessor. It now ignores such a batch, on every version.
 
-## Rule for version 5
+**Cost.** One ID look-up per relayed operation with an old or undated ID; not measured. The drop is counted as `old_id`. On version 5, only the member's own nodes take such an ID, and a client's batch gets a second signature.
 
-Let `T` be the time of the batch's reference, less half of `duplicate_window_ms`, plus `max_lifetime_ms`. An ID is *recent* if it is dated at `T` or later; execution then remembers any earlier entry for as long as the batch can get one.
-
-An operation other than a governance action, a token revocation or an expiry marker gets no position, not even as expired, unless its ID is recent or its batch is *vouched for*. A batch is vouched for if it has a signature over its digest,
-under a new domain, by an identity key that the current epoch lists for one of its member's nodes. A node adds that signature to a batch of its member once it has checked the IDs against its history. It is not a part of the digest.
-
-A flag under the payment key would not do, since a client cannot know that an ID is new. Operations whose reference precedes the activation are exempt, so that pending ones keep their outcome. The cost is one more signature for each batch with an undated ID,
-and that other members' nodes take only recent IDs.
+**Tests.** `TestFaultyProducerGivesAPaidIDNoSecondEntry`, `TestForgottenIDGetsNoSecondEntryWithoutAnAttestation`, `TestSuccessorNeedsAnAttestationForAnIDThatItsPredecessorMayHavePaid`, `TestNodeSendsNoForwardedBatchWithAPaidID`,
+`TestForwardedBatchWithAnIDOfAPredecessorIsNotAdopted`, `TestProducersDropAnOldIDThatAnotherMemberRelays`, `TestAuditReportsAnIDThatPaysTwice`.

@@ -12,7 +12,8 @@ The report suggested that the node end a page early. That was rejected: `/v1/led
 
 **Left.** The entries still cost every disk their size, and listings of the member's own history are bounded only by count.
 
-**Rule for version 5.** An operation whose payload exceeds the largest that its kind can decode makes its batch invalid, so that no such entry exists.
+**No rule in version 5.** A batch could be invalid if a payload exceeds the largest that its kind can decode. That was not added. A governance action may have 64 KiB and a return's extensions 32 KiB, so large entries would remain possible, the byte quota
+already bounds their total, and reads must stay bounded for the entries of version 4.
 
 **Cost.** A large page is cut by closing its connection.
 

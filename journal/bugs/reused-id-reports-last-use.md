@@ -6,6 +6,6 @@
 
 **Cause.** The second use got an entry.
 
-**Fix.** Partial, and the same: producers drop the relayed batch, so no second entry arises. After a faulty producer's block, the event and a pruning node's look-up are still wrong. The rule for version 5 there prevents that.
+**Fix.** The same: producers drop the relayed batch, and in version 5 execution gives it no entry without [an attestation](../decisions/payments/attested-ids.md). On version 4, the event and a pruning node's look-up are still wrong after a faulty producer's block.
 
-**Test.** `TestProducersDropAnOldIDThatAnotherMemberRelays`.
+**Tests.** `TestFaultyProducerGivesAPaidIDNoSecondEntry`, `TestProducersDropAnOldIDThatAnotherMemberRelays`.

@@ -30,11 +30,13 @@ down cannot be paid until one returns, and delays the request by 3 s.
 
 **Cause.** The setting trusted the ID's time, which version 3 did not enforce.
 
-**Fix.** Partial. With the setting, an ID must be dated 14 hours later than otherwise, which covers every time zone. Every node knows the IDs of the duplicate window, so with the default of 24 hours no new ID is refused.
+**First attempt.** With the setting, an ID had to be dated 14 hours later than otherwise, which covers every time zone. An ID that was paid further ahead still paid again, since a repeat at the ID's time looks exactly like a new payment.
 
-**Open.** An ID that was paid more than 14 hours ahead of its time can still pay again, so the setting stays, and stays off. A repeat at the ID's time looks exactly like a new payment. Asking the creditor, as above, fails for another creditor.
-Only IDs that depend on the activation's checkpoint would be provably new, and every client would have to change for those.
+**Fix.** The setting has no effect any more. An ID is provably new if it depends on something that nobody knew on version 3, so the node admits a dated ID whose last 32 bits are the first of the block that activated version 4.
+`/v1/network` states them as `id_suffix`, but only once execution enforces the time of every ID. An old random ID has them with a probability of one in 4 billion. The rule needs no trust, so it is always on, and also holds for another member's batch.
 
-**Cost.** With a window below 15 hours, such a node pays nothing until the difference has passed.
+A constant suffix in `NewID` was rejected. It would need no change of programs, but a new client with a wrong clock could have such an ID paid on version 3.
 
-**Test.** `TestTrustedDatedIDExcludesEveryTimeZone`.
+**Cost.** A member that relied on the setting must change its IDs, and cannot pay in the first `max_lifetime_ms` of version 4. A `retry_id` and the random IDs of most commands lack the suffix, so at such a node a retry needs a new ID, and a command needs `--id`.
+
+**Tests.** `TestIDThatVersion3PaidAtAnyTimeAheadIsNotPaidAgain`, `TestIDThatVersion3PaidAheadOfItsTimeIsNotPaidAgain`.

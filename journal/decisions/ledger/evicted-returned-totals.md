@@ -1,6 +1,6 @@
 # Returns after the eviction of their total
 
-**Status:** In force.
+**Status:** In force. From protocol version 5 on, a stated total needs [an attestation](../../bugs/evicted-total-permits-excess-return.md).
 
 ## Problem
 

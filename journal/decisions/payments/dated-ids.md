@@ -1,6 +1,6 @@
 # Dated IDs
 
-**Status:** In force.
+**Status:** In force. Protocol version 5 adds [attestations](attested-ids.md) for the other IDs.
 
 ## Problem
 
