@@ -85,7 +85,7 @@ func TestRevocationPreventsTheAcceptanceOfAReservation(t *testing.T) {
 }
 
 func TestReservationReturnsTheMemoryOfItsCredentialList(t *testing.T) {
-	chain := newFiveMemberChain(t)
+	chain := chaintest.NewChain(t, protocoltest.NewVersion5Fixture(5, 4, 4))
 	freeCount := chain.CommitOperations(protocoltest.NewPolicy(0, 2, requireAcceptance(600))).CountFreePoolReservations(plainMember)
 	names := slices.Repeat([]string{"clerk"}, protocol.MaxCredentialCount)
 	original := commitReservation(chain, addCredentialList(newTransfer(1, plainMember, 2, 700), protocol.ExtensionCredential, names...))

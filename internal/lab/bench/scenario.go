@@ -170,6 +170,8 @@ var Scenarios = []Scenario{
 		protocolVersion: protocol.LatestVersion, nodeCount: 7, leadIn: 5 * time.Second, duration: mixedDuration, recovery: 20 * time.Second},
 	{Name: "mixed-faults-activation", Summary: "mixed-faults across the activation of protocol version 4", fault: faultMixed,
 		protocolVersion: protocol.OldestLiveVersion, nodeCount: 7, leadIn: 5 * time.Second, duration: mixedDuration, recovery: 20 * time.Second},
+	{Name: "mixed-faults-activation-5", Summary: "mixed-faults across the activation of protocol version 5", fault: faultMixed,
+		protocolVersion: protocol.Version4, nodeCount: 7, leadIn: 5 * time.Second, duration: mixedDuration, recovery: 20 * time.Second},
 	{Name: "large", Summary: "1,000 nodes, healthy and then with a Byzantine third", nodeCount: 1000, fault: faultByzantine, behavior: "mixed",
 		leadIn: faultLeadIn, duration: 2 * defaultDuration, firstHalfP99: Target{2, 1.2}, p99: Target{3.5, 2}},
 	{Name: "large-signers", Summary: "400 signers", nodeCount: 400, signerCount: 400, p99: Target{2, 1.2}},

@@ -104,7 +104,7 @@ func TestNamedTokenCreatesAPayingTokenOnlyWithTheOtherNodes(t *testing.T) {
 
 func TestLedgerRevocationOfItsCreatorEndsATokenThatOnlyAnotherNodeKnows(t *testing.T) {
 	t.Parallel()
-	ledger, clerk := newPartitionedMember(t)
+	ledger, clerk := newPartitionedVersion5Member(t)
 	ledger.StartFinalizing()
 	child := connectWithSecret(ledger.Nodes[1], must(clerk.CreateToken(t.Context(), client.TokenRequest{Name: "child", Scopes: []client.Scope{client.ScopeRead}})).Secret)
 	must(ledger.Nodes[0].Client.RevokeToken(t.Context(), "clerk"))
@@ -134,7 +134,7 @@ func TestApprovalOfARevokedTokenWaitsAgain(t *testing.T) {
 
 func TestApprovalEndsAtANodeThatLearnsOfTheRevocationFromTheLedger(t *testing.T) {
 	t.Parallel()
-	ledger, ctx, transfer := apitest.NewLedgerWithSecondary(t), t.Context(), newTransfer("2")
+	ledger, ctx, transfer := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion5Fixture(4, 4, 4)), t.Context(), newTransfer("2")
 	ledger.StartFinalizing()
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
 	payer, approver := connectWithToken(t, secondary, payerRequest).Client, connectWithToken(t, secondary, approverRequest).Client
@@ -227,7 +227,7 @@ func TestNodeWithoutAPaymentKeyWaitsForTheFenceOfAnother(t *testing.T) {
 
 func TestRootTokenRevokesANameThatOnlyAnotherNodeKnows(t *testing.T) {
 	t.Parallel()
-	ledger, ctx := apitest.NewLedgerWithSecondary(t), t.Context()
+	ledger, ctx := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion5Fixture(4, 4, 4)), t.Context()
 	ledger.StartFinalizing()
 	connectWithToken(t, ledger.Nodes[0], approverRequest)
 	earlierState := must(ledger.Nodes[0].Tokens.ExportState())

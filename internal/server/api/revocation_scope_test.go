@@ -57,7 +57,7 @@ func TestRevocationEndsATokenThatOnlyAnotherNodeKnows(t *testing.T) {
 
 func TestTransferWithTheIDOfARevocationNeitherRevokesNorPreventsIt(t *testing.T) {
 	t.Parallel()
-	ledger, clerk := newPartitionedMember(t)
+	ledger, clerk := newPartitionedVersion5Member(t)
 	ledger.StartFinalizing()
 	transfer := newTransfer("1")
 	transfer.ID = tokenstore.ComputeNameRevocationID("clerk", 0).String()

@@ -43,7 +43,7 @@ func TestFenceEndsWhatALostTokensDirectoryRecorded(t *testing.T) {
 	for name, isPaid := range map[string]bool{"payer": false, "payer-creator": false, "treasurer": false, "approver-creator": false, "unrelated": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			ledger, ctx, transfer := apitest.NewLedger(t, 2), t.Context(), newRemittance()
+			ledger, ctx, transfer := apitest.NewLedgerFrom(t, 2, protocoltest.NewVersion5Fixture(4, 4, 4)), t.Context(), newRemittance()
 			node, r := ledger.AddRestartableNode(), remittances{Ledger: ledger, t: t, creditor: ledger.Nodes[1].Client}
 			ledger.StartFinalizing()
 			payer, approver := connectWithApprovalChain(t, node)

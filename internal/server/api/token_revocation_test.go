@@ -2,18 +2,29 @@ package api_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 // newPartitionedMember returns two nodes of one member that exchange no tokens, and a client of the second with the token "clerk".
 func newPartitionedMember(t *testing.T) (_ *apitest.Ledger, clerk *client.Client) {
-	ledger := apitest.NewLedgerWithSecondary(t)
+	return newPartitionedMemberFrom(t, protocoltest.NewFixture(4, 4, 4))
+}
+
+// newPartitionedVersion5Member is for a revocation that succeeds although the other node does not respond, which needs that version.
+func newPartitionedVersion5Member(t *testing.T) (_ *apitest.Ledger, clerk *client.Client) {
+	return newPartitionedMemberFrom(t, protocoltest.NewVersion5Fixture(4, 4, 4))
+}
+
+func newPartitionedMemberFrom(t *testing.T, fixture *protocoltest.Fixture) (_ *apitest.Ledger, clerk *client.Client) {
+	ledger := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), fixture)
 	primary, secondary := ledger.Nodes[0], ledger.Nodes[1]
 	scopes := []client.Scope{client.ScopeRead, client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
 	token := must(primary.Client.CreateToken(t.Context(), client.TokenRequest{Name: "clerk", Scopes: scopes}))
@@ -23,7 +34,7 @@ func newPartitionedMember(t *testing.T) (_ *apitest.Ledger, clerk *client.Client
 
 func TestRevocationReachesAnotherNodeThroughTheLedger(t *testing.T) {
 	t.Parallel()
-	ledger, clerk := newPartitionedMember(t)
+	ledger, clerk := newPartitionedVersion5Member(t)
 	ledger.StartFinalizing()
 	require.Equal(t, client.StatusFinal, must(clerk.SubmitTransfer(t.Context(), newRemittance(), untilTerminal)).Status)
 	for range 2 {
@@ -60,7 +71,7 @@ func TestRevocationIsNotConfirmedBeforeItIsFinal(t *testing.T) {
 
 func TestRevocationThroughTheLedgerEndsAnOpenEventStream(t *testing.T) {
 	t.Parallel()
-	ledger, clerk := newPartitionedMember(t)
+	ledger, clerk := newPartitionedVersion5Member(t)
 	ledger.StartFinalizing()
 	primary, ctx := ledger.Nodes[0].Client, t.Context()
 	first := must(primary.SubmitTransfer(ctx, newRemittance(), untilTerminal))
@@ -79,7 +90,7 @@ func TestRevocationThroughTheLedgerEndsAnOpenEventStream(t *testing.T) {
 
 func TestTokenListShowsARevocationThroughTheLedger(t *testing.T) {
 	t.Parallel()
-	ledger, _ := newPartitionedMember(t)
+	ledger, _ := newPartitionedVersion5Member(t)
 	ledger.StartFinalizing()
 	must(ledger.Nodes[0].Client.RevokeToken(t.Context(), "clerk"))
 	require.True(t, must(ledger.Nodes[1].Client.ListTokens(t.Context()))[0].IsRevoked)

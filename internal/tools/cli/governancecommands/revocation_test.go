@@ -21,7 +21,7 @@ import (
 func TestRevocationOfThePaymentKeyCancelsPendingTransfers(t *testing.T) {
 	for _, scenario := range []string{"the first request", "a repeat", "a repeat after the expiry"} {
 		t.Run(scenario, func(t *testing.T) {
-			ledger, ctx := apitest.NewLedger(t, 1), t.Context()
+			ledger, ctx := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion5Fixture(4, 4, 4)), t.Context()
 			node := ledger.Nodes[0]
 			transfer := client.TransferRequest{ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "5", Currency: "USD"}
 			_, err := node.Client.SubmitTransfer(ctx, transfer, client.Options{})
