@@ -1,7 +1,9 @@
 package governance_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +12,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/goldentest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // runInVersions4And5 shows a rule of version 5, and that version 4 still executes as it was released.
@@ -183,4 +186,17 @@ func TestVersion5RevisionsMatchGoldenVectors(t *testing.T) {
 	var vectors goldentest.Vectors
 	vectors.AddEncoding("revisions_state", h.state)
 	vectors.RequireFile(t, "testdata/version5_vectors.txt")
+}
+
+func TestOneMemberStillBlocksLargeActions(t *testing.T) {
+	h := newVersionedHarness(t, protocol.Version5)
+	large := newAction(governance.ActionPropose, &governance.Change{Suspend: slices.Repeat([]string{"member-006"}, 2000)}).Encode()
+	h.runBlock(func(session *governance.Session) {
+		for range 100 {
+			require.Error(t, session.ApplyAction(6, h.takePosition(), make([]byte, len(large)/2)))
+		}
+		testtier.RequireKnownIssue(t, "member-blocks-large-governance-actions", errors.Is(session.ApplyAction(0, h.takePosition(), large), governance.ErrRateLimited))
+	})
+	h.timeMs += hourMs
+	h.runBlock(func(session *governance.Session) { require.NoError(t, session.ApplyAction(0, h.takePosition(), large)) })
 }

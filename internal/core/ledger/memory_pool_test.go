@@ -8,6 +8,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // fillPool lets the first memberCount of 400 members take all that they can in turn, and returns the item count of each.
@@ -31,4 +32,9 @@ func TestTenColludingMembersLeaveRoomForAPayrollFile(t *testing.T) {
 		t.Logf("table %d: %d items alone, %d after 10 members, %d after 20, %d after 133", pool.table, itemCounts[0], itemCounts[10], itemCounts[20], itemCounts[133])
 		require.GreaterOrEqual(t, itemCounts[colluderCount], payrollRowCount)
 	}
+}
+
+func TestTwentyColludingMembersStillLeaveNoRoomForAPayrollFile(t *testing.T) {
+	const colluderCount, payrollRowCount = 20, 20_000
+	testtier.RequireKnownIssue(t, "colluders-exhaust-pools", fillPool(reservationPool, colluderCount+1, reservationSizeBytes)[colluderCount] < payrollRowCount)
 }

@@ -70,3 +70,22 @@ func TestByzantineThirdCannotHideAQueue(t *testing.T) {
 	require.Greater(t, n.measureGoodputMbit(), 8.0)
 	require.Greater(t, convertToMbit(flow.deliveredBytes, measuredTime), 8.0)
 }
+
+func TestThreePeersStillMoveLargeMessagesToTCP(t *testing.T) {
+	t.Parallel()
+	const peerCount, honestIndex = 100, 100
+	for _, byzantineCount := range []int{2, 3} {
+		n := newStarNetwork(t, peerCount, testDelay, testDelay)
+		victim := n.hosts[0]
+		for index := 1; index <= byzantineCount; index++ { // Each holds what TestSessionLimitsRefusePackets shows that it can.
+			victim.paths[index].chargeReassembly(&reassembly{}, maxSessionReassemblyBytes)
+		}
+		require.NoError(t, n.sendMessage(honestIndex, 0, ClassBulk, 2<<20))
+		n.runFor(3 * time.Second)
+		if byzantineCount == 2 {
+			require.Equal(t, 2<<20, victim.paths[honestIndex].receivedBytes)
+		} else {
+			testtier.RequireKnownIssue(t, "three-peers-fill-datagram-memory", n.hosts[honestIndex].paths[0].fallbackCount > 0)
+		}
+	}
+}
