@@ -98,6 +98,7 @@ func NewCore(config Config, now time.Time, stored StoredState) (*Core, error) {
 	c.fetcher.SetFinalSlot(now, final.Slot)
 
 	votingConfig := finality.Config{Network: network, Self: config.Self, Signer: config.Signer, Chain: votingChain{c}, SlotChain: votingChain{c}, Peers: config.Peers, Nonce: config.Nonce}
+	votingConfig.FindEpochEnd = c.config.FindEpochEnd
 	votingConfig.GetFinalSlot = func() protocol.Slot { return c.chain.final.Slot }
 	if config.AdjustVoting != nil {
 		config.AdjustVoting(&votingConfig)

@@ -43,6 +43,8 @@ type Config struct {
 	Peers     protocol.PeerView
 	// GetFinalSlot, unless nil, returns the slot of the last block that the node has finalized.
 	GetFinalSlot func() protocol.Slot
+	// FindEpochEnd, unless nil, returns the stored finalization that ends the epoch with number, or nil.
+	FindEpochEnd func(number uint32) *protocol.Certificate
 	// Nonce must differ at every start.
 	Nonce Nonce
 	// CompactionRecordCount is the number of appended records after which the vote log is compacted.

@@ -170,6 +170,12 @@ func (m *Machine) handleRestartQuery(from protocol.MemberIndex, query *RestartQu
 	// Recovery needs the skip certificates even if the peer is no signer.
 	certificates := m.collectMissingCertificates(query.Progress, true)
 	if query.Progress.View.Epoch != m.epoch.Number {
+		// The peer can verify no certificate of a later epoch. Without one that it can, an overridden signer would vote below this node's ledger.
+		if m.config.FindEpochEnd != nil {
+			if end := m.config.FindEpochEnd(query.Progress.View.Epoch); end != nil {
+				certificates = []*protocol.Certificate{end}
+			}
+		}
 		if len(certificates) > 0 {
 			m.sendMessage([]protocol.MemberIndex{from}, NewCertificateMessage(certificates...))
 		}

@@ -56,9 +56,31 @@ func (s *Service) keepRemovalSnapshot(ctx context.Context, capture *statestore.C
 	if writer.err != nil {
 		return writer.err
 	}
+	if err := s.storeRemovalOffer(descriptor, capture.Configuration); err != nil {
+		return err
+	}
 	descriptors := s.listRemovalSnapshots()
 	s.Logger.Info("took the snapshot of a removal", "height", capture.Height, "manifest", descriptor.Manifest)
 	return directory.keepSnapshots(append(descriptors[max(0, len(descriptors)+1-maxRemovalSnapshotCount):], descriptor))
+}
+
+// listRemovalOffers returns none for an absent or damaged file.
+func (s *Service) listRemovalOffers() []*Offer {
+	offers, err := readRecord(s.getRemovalDirectory(), attestationsFileName, func(reader *codec.Reader) []*Offer {
+		return codec.ReadList(reader, "offer count", maxRemovalSnapshotCount, readOffer)
+	})
+	if err != nil {
+		return nil
+	}
+	return offers
+}
+
+// storeRemovalOffer signs the offer of descriptor in advance. The removed node knows only the keys of configuration, which the signer may destroy.
+func (s *Service) storeRemovalOffer(descriptor Descriptor, configuration *protocol.Configuration) error {
+	offer, offers := &Offer{Epoch: configuration.Number, BaseHeight: descriptor.Height, Snapshots: []Descriptor{descriptor}}, s.listRemovalOffers()
+	offer.Sign(s.Network.GenesisHash, protocol.SelectSigner(s.Signer, configuration.GetMemberKeys(s.Self).Consensus))
+	offers = append(offers[max(0, len(offers)+1-maxRemovalSnapshotCount):], offer)
+	return s.getRemovalDirectory().writeRecord(attestationsFileName, codec.AppendList(nil, offers, (*Offer).AppendTo))
 }
 
 // buildRemovalResponse is buildResponse for a node that removal has removed. It discloses nothing later.
@@ -82,9 +104,16 @@ func (s *Service) buildRemovalResponse(request protocol.Message, removal statest
 		}
 	}
 	offer := &Offer{Epoch: epoch.Number, BaseHeight: s.State.GetCoverage().BaseHeight, Snapshots: snapshots}
-	if epoch.IsSigner(s.Self) {
-		offer.Sign(s.Network.GenesisHash, protocol.SelectSigner(s.Signer, epoch.GetMemberKeys(s.Self).Consensus))
+	if !epoch.IsSigner(s.Self) {
+		return offer, 0
 	}
+	key := epoch.GetMemberKeys(s.Self).Consensus
+	signer, stored := protocol.SelectSigner(s.Signer, key), s.listRemovalOffers()
+	index := slices.IndexFunc(stored, func(stored *Offer) bool { return slices.Equal(stored.Snapshots, snapshots) })
+	if signer.GetPublicKey() != key && index >= 0 {
+		return stored[index], 0
+	}
+	offer.Sign(s.Network.GenesisHash, signer)
 	return offer, 0
 }
 

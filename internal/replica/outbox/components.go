@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"time"
+
 	"sync/atomic"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -94,4 +96,5 @@ type recordResolver struct {
 
 	expiryPacer  expiryPacer
 	sweptHistory historyState // Of the last sweep.
+	gapCheckTime time.Time    // When sweepAfterBackfill is due.
 }

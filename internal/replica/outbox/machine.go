@@ -153,6 +153,9 @@ func newMachine(config Config, final *ledger.Summary, router *Router) *Machine {
 // GetDeadline returns when Advance is next needed without any input, or zero if never.
 func (m *Machine) GetDeadline() time.Time {
 	deadline := m.writes.getDeadline()
+	if m.resolver.isAwaitingBackfill() && (deadline.IsZero() || m.resolver.gapCheckTime.Before(deadline)) {
+		deadline = m.resolver.gapCheckTime
+	}
 	if m.restored.isHeld() && (deadline.IsZero() || m.restored.nextCheckTime.Before(deadline)) {
 		return m.restored.nextCheckTime
 	}
@@ -167,6 +170,9 @@ func (m *Machine) CheckFairShare() error { return m.limiter.checkFairShare() }
 func (m *Machine) Advance() (Effects, error) {
 	if m.err == nil {
 		m.releaseRestoredIfCurrent()
+		if err := m.resolver.sweepAfterBackfill(); err != nil {
+			m.Stop(err)
+		}
 		m.writes.startWriteIfDue()
 	}
 	effects := m.effects

@@ -21,6 +21,24 @@ func (v *ledgerView) isPassed(operation *protocol.Operation) bool {
 	return operation.ExpiresAtMs < v.getFinalTimeMs() || v.isRemoved(operation.Member)
 }
 
+// gapCheckInterval is the time between two checks of whether the backfill has closed a gap.
+const gapCheckInterval = time.Second
+
+func (r *recordResolver) isAwaitingBackfill() bool {
+	return r.sweptHistory.gapCount > 0 && len(r.table.records) > 0
+}
+
+// sweepAfterBackfill calls sweepRecords once a gap has closed. No commit follows at a removed member, in a stall or after a closing.
+func (r *recordResolver) sweepAfterBackfill() error {
+	if !r.isAwaitingBackfill() || r.config.GetTime().Before(r.gapCheckTime) {
+		return nil
+	}
+	if r.gapCheckTime = r.config.GetTime().Add(gapCheckInterval); r.config.Store.CountGaps() == r.sweptHistory.gapCount {
+		return nil
+	}
+	return r.sweepRecords(true)
+}
+
 // sweepRecords advances the records that the final checkpoint has passed. If checksAll, as after
 // missed commits or a new epoch, it checks every record against the store.
 func (r *recordResolver) sweepRecords(checksAll bool) error {
@@ -29,6 +47,9 @@ func (r *recordResolver) sweepRecords(checksAll bool) error {
 	}
 	finalTimeMs := r.getFinalTimeMs()
 	history := historyState{r.config.Store.CountGaps(), r.hasHistoryGap()}
+	if history.gapCount > 0 {
+		r.gapCheckTime = r.config.GetTime().Add(gapCheckInterval)
+	}
 	checksAll, r.sweptHistory = checksAll || history != r.sweptHistory, history
 	// During a catch-up, each commit would look up every passed record only to keep it waiting.
 	if !checksAll && (r.table.minExpiryMs >= finalTimeMs || !r.isCurrent(r.config.Self)) {

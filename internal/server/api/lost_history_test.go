@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
@@ -54,4 +55,17 @@ func TestCreditorProvesAnAcceptedTransferInAGap(t *testing.T) {
 	s.requireLookup("200 final", accepted, s.debtor)
 	s.requireResponse("200 final", s.debtor, getOperationPath(accepted)+"/receipt", nil)
 	require.Equal(t, client.CodeOutcomeUnknown, s.requireLookup("503 retryable", refused, s.debtor).problem.Code, "the gap may have a later use of the ID")
+}
+
+func TestBackfillResolvesAnAcknowledgedTransferWithoutACommit(t *testing.T) {
+	s, unsent := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewFixture(5, 5, 5))), newScenarioTransfer(1, 500)
+	s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(unsent))
+	s.StopNode(s.debtor)
+	s.commitOperation(newScenarioTransfer(2, 500))
+	s.enactChange(&governance.Change{Remove: []string{s.debtor.Member}}, governance.ActionPropose, governance.ActionReady)
+	s.PassDuplicateWindow()
+	s.StartFromSnapshot(s.debtor)
+	s.requireLookup("503 retryable", unsent, s.debtor)
+	s.FillGaps(s.debtor)
+	require.Eventually(t, func() bool { return s.sendRequest(s.debtor, getOperationPath(unsent), nil).summary == "200 expired" }, 20*time.Second, 20*time.Millisecond)
 }

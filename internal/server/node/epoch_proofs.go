@@ -64,3 +64,11 @@ func (n *node) runEpochProofs(ctx context.Context) error {
 		sessions.Wait()
 	}
 }
+
+// findEpochEnd implements consensus.Config.FindEpochEnd.
+func (n *node) findEpochEnd(number uint32) *protocol.Certificate {
+	if transitions := n.state.GetTransitions(); uint64(number) < uint64(len(transitions)) {
+		return transitions[number].Certificate
+	}
+	return nil
+}

@@ -64,7 +64,7 @@ func (n *node) openReplica(ctx context.Context, stored consensus.StoredState, pr
 	config := consensus.Config{
 		Network: n.network, Self: n.self, Signer: n.Keys.newConsensusSigner(), Peers: n.transport, Blocks: n.blocks, State: n.state,
 		StallTimeout: n.StallTimeout, IgnoresStalls: n.IgnoresStalls, GetClockOffset: n.clock.GetSignerOffset, VoteDissemination: n.VoteDissemination,
-		IsClockCorroborated: n.clock.IsCorroborated,
+		IsClockCorroborated: n.clock.IsCorroborated, FindEpochEnd: n.findEpochEnd,
 	}
 	rand.Read(config.Nonce[:])
 	var sampleSecret [16]byte

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -129,6 +131,36 @@ func TestLedgerContinuesFromABackupWhoseIdentityKeyTheOthersLack(t *testing.T) {
 	backups = append(backups, c.takeBackup(testPlainMember))
 	c.nodes[testPlainMember].config.Keys.Identity, c.nodes[testPlainMember].config.Keys.Rotated = rotated, RotatedKeys{} // The old key is destroyed.
 	c.restoreAll(backups)
+	c.requireMemo(c.nodes[2], paid, paid.Memo)
+	c.waitUntilReady()
+	require.Greater(t, *c.payWithMemo(1, 2).Position, *paid.Position)
+}
+
+func TestOverriddenSignersFinalizeNothingBelowABackupOfALaterEpoch(t *testing.T) {
+	testtier.RequireFull(t)
+	c := startCluster(t, nil)
+	backups := c.takeSignerBackups()
+	for _, address := range []string{"127.0.0.1:101", "127.0.0.1:102"} {
+		c.requireUpdate(testPlainMember, governance.Update{Address: address})
+	}
+	paid := c.payWithMemo(testPlainMember, 2)
+	backups = append(backups, c.takeBackup(testPlainMember))
+	var servesHistory atomic.Bool // Until then, only its replies to the restart queries show its ledger.
+	c.nodes[testPlainMember].config.Hooks.WrapSend = func(send func(protocol.Envelope)) func(protocol.Envelope) {
+		return func(envelope protocol.Envelope) {
+			if servesHistory.Load() || envelope.Message.GetType().GetRange() == protocol.FirstFinalityMessageType {
+				send(envelope)
+			}
+		}
+	}
+	c.restoreAll(backups)
+	all := c.nodes
+	c.nodes = all[:testSignerCount]
+	c.waitForStatus("the end of epoch 0", func(status client.StatusReport) bool {
+		return strings.Contains(status.Finality.SignerReason, "another node has finalized")
+	})
+	c.nodes = all
+	servesHistory.Store(true)
 	c.requireMemo(c.nodes[2], paid, paid.Memo)
 	c.waitUntilReady()
 	require.Greater(t, *c.payWithMemo(1, 2).Position, *paid.Position)
