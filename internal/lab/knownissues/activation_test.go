@@ -37,7 +37,6 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"removed-machine-reaches-lagging-node": isDeclineOfRemovedNodeStored,
 	"daily-limit-overcharges":              isInterruptedRequestCharged,
 
-	"outcome-unknown-forever":           isAcceptedTransferUnknownInGap,
 	"signed-offers-are-not-recoverable": isLostOfferPaidButUnlisted,
 
 	"reindex-refuses-files": isRecentSearchRefusedDuringReindexing,

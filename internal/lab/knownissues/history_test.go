@@ -9,13 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 	"github.com/lindqvist-cooperative/ledger/internal/tools/audit"
 )
@@ -49,30 +47,6 @@ func isUnsignedTransferAudited(t *testing.T) bool {
 	export := requireValue(os.ReadFile(path))
 	report, err := audit.Verify(t.Context(), fixture.Genesis, bytes.NewReader(fixture.Balances), io.NewSectionReader(bytes.NewReader(export), 0, int64(len(export))), ignoreProgress)
 	return err == nil && report.AppliedCount == 1
-}
-
-// In isAcceptedTransferUnknownInGap, only the creditor holds the entries that the debtor's node has missed.
-func isAcceptedTransferUnknownInGap(t *testing.T) bool {
-	testtier.RequireFull(t)
-	testLedger := apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion3Fixture(4, 4, 4))
-	debtor, creditor := testLedger.Nodes[1], testLedger.Nodes[2]
-	reserved, plain := protocoltest.NewTransfer(1, 1, 2, 500, 0), protocoltest.NewTransfer(2, 1, 0, 500, 0)
-	testLedger.CommitOperations(newAcceptancePolicy(2))
-	requireValue(debtor.Client.SubmitTransfers(t.Context(), []client.TransferRequest{convertToRequest(reserved), convertToRequest(plain)}, client.Options{}))
-	batches := testLedger.DelayBatches(2)
-	testLedger.StopNode(debtor)
-	testLedger.CommitDelayedBatches(batches)
-	acceptance := client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: debtor.Member, OriginalID: reserved.ID.String()}
-	require.NoError(t, finalizeDuring(testLedger, func() error { return getError(creditor.Client.AcceptTransfer(t.Context(), acceptance, untilTerminal)) }))
-	require.Equal(t, client.StatusFinal, requireValue(lookUpOperation(t, creditor, reserved)).Status)
-	testLedger.CommitActivation(protocol.Version4)
-	testLedger.PassDuplicateWindow()
-	testLedger.PruneHistory(testLedger.Nodes[0])
-	testLedger.PruneHistory(creditor)
-	testLedger.StartFromSnapshot(debtor)
-	testLedger.RunBackfillUntilStalled(debtor)
-	require.Equal(t, client.StatusFinal, requireValue(lookUpOperation(t, debtor, plain)).Status)
-	return client.HasCode(getError(lookUpOperation(t, debtor, reserved)), client.CodeOutcomeUnknown)
 }
 
 func isLostOfferPaidButUnlisted(t *testing.T) bool {
