@@ -51,19 +51,18 @@ func (p *Plan) confirmRefusals(ctx context.Context) error {
 
 // detectEarlierRun returns errConcurrentRun if an unsent payment has an attempt after a barrier, which the node lacked
 // when p was built. It passes none if Result.detectRepeat can tell such an attempt from this run's: by the default
-// expiry, which differs between a primary and a secondary node.
+// expiry, which differs between the member's nodes.
 func (p *Plan) detectEarlierRun(ctx context.Context) error {
-	secondaryCount := p.file.countSecondaryNodes()
-	if secondaryCount == 0 || p.file.options.HasOnlyMessageReport {
+	if p.file.countSecondaryNodes() == 0 || p.file.options.HasOnlyMessageReport {
 		return nil
 	}
 	var ids []string
 	for index := range p.Results {
 		switch expiresAt := p.requests[index].ExpiresAt; {
-		case p.Results[index].Status != StatusUnsent:
-		case !expiresAt.IsZero() && expiresAt.Sub(p.file.network.Reference.Time) < minLifetimeForBarrier:
+		case p.Results[index].Status != StatusUnsent || expiresAt.IsZero():
+		case expiresAt.Sub(p.file.network.Reference.Time) < minLifetimeForBarrier:
 			return nil
-		case secondaryCount > 1 || !expiresAt.IsZero():
+		default:
 			ids = append(ids, p.requests[index].ID)
 		}
 	}

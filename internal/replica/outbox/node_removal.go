@@ -37,6 +37,17 @@ func (v *ledgerView) isListed(configuration *protocol.Configuration) bool {
 	return slices.Contains(keys, protocol.SelectSigner(v.config.IdentitySigner, keys...).GetPublicKey())
 }
 
+// getNodeRank returns 0 for the primary node, and a distinct positive number for each of the member's secondary nodes.
+func (v *ledgerView) getNodeRank() int64 {
+	if !v.config.IsSecondary {
+		return 0
+	} else if v.config.IdentitySigner == nil || int(v.config.Self) >= len(v.final.Configuration.Members) {
+		return 1
+	}
+	keys := v.final.Configuration.ListIdentityKeys(v.config.Self)
+	return int64(max(1, slices.Index(keys, protocol.SelectSigner(v.config.IdentitySigner, keys...).GetPublicKey())))
+}
+
 // checkCanResolve returns an ErrUndetermined instead of a state that this node can no longer follow to its end.
 func (c *idClassifier) checkCanResolve(result Result) error {
 	if result.record == nil {

@@ -84,6 +84,7 @@ type Submission struct {
 // the default. refusal is SubmitOptions.Refusal.
 func (m *Machine) BeginSubmission(operations []protocol.Operation, refusal error) *Submission {
 	s := &Submission{Results: make([]Result, len(operations)), machine: m, operations: operations, times: m.getLedgerTimes(), refusal: refusal}
+	s.times.defaultExpiryMs -= m.getNodeRank() // The expiry of an entry then shows a client whether it is the attempt that this node stored.
 	if s.refusal == nil && s.times.currentMs > s.times.maxExpiryMs {
 		s.refusal = fmt.Errorf("%w: the last checkpoint is older than the maximum lifetime", ErrOverloaded)
 	}
@@ -166,9 +167,6 @@ func (v *ledgerView) getLedgerTimes() ledgerTimes {
 		maxExpiryMs: network.GetSlotTimeMs(finalSlot) + network.Timing.MaxLifetimeMs,
 	}
 	times.defaultExpiryMs = min(times.currentMs+v.final.Configuration.Parameters.DefaultLifetimeMs, times.maxExpiryMs)
-	if v.config.IsSecondary {
-		times.defaultExpiryMs-- // The expiry of an entry then shows a client whether it is the attempt that this node stored.
-	}
 	return times
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
@@ -40,10 +42,11 @@ func TestLostMemoKeyDoesNotBlockTheReturnOfALaterDate(t *testing.T) {
 	members[1].Keys.Memo = slices.Concat(protocoltest.NewMember(99).Keys.Memo, members[1].Keys.Memo)
 	ledger := apitest.NewLedgerFrom(t, 2, fixture)
 	r := remittances{Ledger: ledger, t: t, debtor: ledger.Nodes[0].Client, creditor: ledger.Nodes[1].Client}
-	ledger.StartFinalizingWithHeartbeat()
+	ledger.StartFinalizingEverySlot()
 	for number, expected := range []string{"lacks a memo key", "ACSC: ACSC/"} {
 		ledger.AdvanceTime(time.Duration(number) * 72 * time.Hour)
-		ledger.CommitOperations()
+		minTime := ledger.GetTime()
+		require.Eventually(t, func() bool { return must(r.debtor.GetNetwork(t.Context())).Reference.Time.After(minTime) }, time.Minute, time.Millisecond)
 		r.expectReport(r.debtor, apitest.FormatTransferMessage(apitest.FormatCreditTransfer(number)), "ACSC: ACSC/")
 		paid := must(r.debtor.GetTransfer(t.Context(), remitter, apitest.FormatUETR(number), client.Options{}))
 		reference := fmt.Sprintf("<OrgnlEndToEndId>E2E-%d</OrgnlEndToEndId>", number)
