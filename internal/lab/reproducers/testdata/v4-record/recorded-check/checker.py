@@ -26,6 +26,11 @@ def get_content(request):
     return remove_fields(request, "expires_at", "settle_by", "retry_of", "counter_leg", "duplicate_check")
 
 
+def has_earlier_deadline(request: dict, stored: dict) -> bool:
+    """Such a repeat gets id_conflict while the stored transfer can settle after its settle_by."""
+    return "settle_by" in request and ("settle_by" not in stored or parse_time(stored["settle_by"]) > parse_time(request["settle_by"]))
+
+
 def has_same_content(request, operation):
     """A cancellation has no content."""
     ignored_fields = {"account", "reason"} | ({"memo"} if "memo" not in operation else set())
@@ -310,7 +315,7 @@ class Checker:
                 check_rule("D31", "retry-of-is-refused", status in (None, "final"), observation)
             if code == "id_conflict":
                 others = [other for other in observations if other.request and not is_cancellation(other) and other.record["start"] < record["end"]]
-                check_rule("D4 D17", "conflict-needs-other-content", not is_cancellation(observation) and any(get_content(request) != get_content(other.request) for other in others), observation)
+                check_rule("D4 D17", "conflict-needs-other-content", not is_cancellation(observation) and any(get_content(request) != get_content(other.request) or has_earlier_deadline(request, other.request) for other in others), observation)
             if code == "history_pruned" and "position" in result:
                 check_rule("D5 J24", "consumed-id-has-the-stated-position", any(other["position"] == result["position"] for other in [entry] * bool(entry) + self.model.markers_by_key.get(key, [])), observation)
             if code == "not_found" and not request:
@@ -357,6 +362,7 @@ class Checker:
         is_excused = is_excused or (record.get("mode") == "batch" and (code == "key_not_authorized" or (code and not all(has_authority(epoch.members[member]) for epoch in self.model.epochs)))) or (code == "not_final" and any(map(is_cancellation, observations)))  # The request itself is invalid.
         consumed = [other for other in same_disk if other.result["status"] in (*TERMINAL_STATUSES, "reserved") and "position" in other.result]
         if consumed and result and (not request or has_same_content(request, consumed[0].result)):
+            is_excused = is_excused or (code == "id_conflict" and all(other.result["status"] == "reserved" for other in consumed) and has_earlier_deadline(request or {}, consumed[0].result))
             check_rule("D4 E3", "repeat-returns-stored-state", is_excused or (status not in (None, "pending", "tentative") and result.get("position") == consumed[0].result["position"]), observation, consumed[0])
         requests = [other.request for other in observations if other.request and not is_cancellation(other)]
         if request and result and not consumed and any(other.request == request for other in stored) and all(get_content(other) == get_content(request) for other in requests):
