@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
@@ -43,8 +44,11 @@ func SignNodeBatch(configuration *Configuration, genesisHash Hash, signer Signer
 }
 
 // Countersign returns b with a Countersignature by identitySigner, which replaces any other. It fails if the result exceeds
-// MaxBatchSizeBytes, or b has an attestation under its own signature.
+// MaxBatchSizeBytes, or b has an attestation under its own signature, or is the result of an ExternalSigner.
 func (b *Batch) Countersign(genesisHash Hash, identitySigner Signer) (*Batch, error) {
+	if b.deferred != nil {
+		return nil, errors.New("the batch awaits the signature of an external signer")
+	}
 	key, digest := identitySigner.GetPublicKey(), b.getSignedDigest()
 	signature := identitySigner.Sign(BuildSignedMessage(DomainAttestation, genesisHash, digest[:]))
 	prefix, suffix := b.splitAtCountersignature(b.Encoded)

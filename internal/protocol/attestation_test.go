@@ -52,3 +52,21 @@ func TestAttestationCannotBeForgedOrUsedBeforeVersion5(t *testing.T) {
 		require.Error(t, err)
 	}
 }
+
+func TestCountersignatureIsVerifiedWithoutTheMemos(t *testing.T) {
+	network, operation := protocol.NewNetwork(protocoltest.NewVersion5Fixture(4, 4, 4).Genesis), protocoltest.NewTransfer(1, 0, 1, 5, 1000)
+	operation.Memo = bytes.Repeat([]byte{7}, 200)
+	operation.MarkDetachable()
+	plain, err := protocol.SignBatch(network.GenesisHash, protocoltest.GetSigner(0, "payment"), protocol.Reference{}, []protocol.Operation{operation})
+	require.NoError(t, err)
+	countersigned, err := plain.Countersign(network.GenesisHash, protocoltest.GetSigner(0, "identity"))
+	require.NoError(t, err)
+	whole := protocol.SignBlock(network.GenesisHash, protocoltest.GetSigner(0, "consensus"), protocol.Header{Slot: 1}, []*protocol.Batch{countersigned})
+	for member, isWhole := range map[protocol.MemberIndex]bool{1: true, 2: false} {
+		filtered, err := protocol.DecodeFilteredBody(whole.Header, protocol.NewBlockFilter(whole).AppendBody(nil, member))
+		require.NoError(t, err)
+		require.Equal(t, isWhole, filtered.Batches[0].IsWhole())
+		require.NoError(t, network.Verify(filtered.Batches[0]))
+		require.True(t, filtered.Batches[0].IsAttestedIn(&network.Configuration))
+	}
+}

@@ -48,7 +48,7 @@ var (
 	ErrAnnounced = fmt.Errorf("%w: one attempt expired or lacked funds, but another node of this member has accepted a later one, which may still pay", ErrUndetermined)
 	// ErrHistoryGap is the ErrUndetermined of an ID that may be in history which the node lacks.
 	ErrHistoryGap = fmt.Errorf("%w: this node is still recovering its member's history, in which the ID may have been paid; see history.member_gaps in its status; "+
-		"keep the ID of a payment that was ever sent; only one that was never sent may take a new UUID of version 7, which needs no history of protocol version 4", ErrUndetermined)
+		"keep the ID of a payment that was ever sent; only one that was never sent may take a new UUID of version 7, which needs no history if it ends with the id_suffix of /v1/network, if any", ErrUndetermined)
 	// ErrOutcomeUnknown is the ErrUndetermined of an acknowledged attempt whose outcome only history that the node lacks can show.
 	ErrOutcomeUnknown = fmt.Errorf("%w: the operation can no longer execute, but its ID may have been paid in history that this node lacks; do not pay it again "+
 		"under another ID; look it up at its creditor's node or at one that keeps all history, or here once history.member_gaps in the status is empty", ErrUndetermined)

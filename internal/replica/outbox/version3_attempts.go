@@ -60,7 +60,7 @@ func (m *Machine) renewReference(batch *protocol.Batch, head *ledger.Summary) *p
 	if signer.GetPublicKey() != batch.Key || slices.ContainsFunc(batch.Operations, isIneligible) {
 		return batch
 	}
-	renewed, err := protocol.SignBatch(network.GenesisHash, signer, protocol.Reference{Slot: head.Checkpoint.Slot, Block: head.Checkpoint.Block}, batch.Operations)
+	renewed, err := protocol.SignNodeBatch(head.Configuration, network.GenesisHash, signer, protocol.Reference{Slot: head.Checkpoint.Slot, Block: head.Checkpoint.Block}, nil, batch.Operations)
 	if err != nil { // The longer slot exceeds protocol.MaxBatchSizeBytes.
 		return batch
 	}
