@@ -3,7 +3,6 @@ package hostclock
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +33,7 @@ type elapsedClock struct {
 	readRuntimeClocks func() (wallTime time.Time, monotonicTime time.Duration)
 	readKernelClock   func() time.Duration
 
-	updateMutex sync.Mutex
-	sample      atomic.Pointer[offsetSample]
+	sample atomic.Pointer[offsetSample]
 }
 
 type offsetSample struct {
@@ -54,18 +52,20 @@ func (c *elapsedClock) getElapsedTime() time.Duration {
 }
 
 // updateSample returns the elapsed time. wallTime precedes the kernel's reading, so a suspend during the call
-// leaves an expired sample.
+// leaves an expired sample. It takes no lock: a caller that had waited would store an expired sample, and so prolong the queue.
 func (c *elapsedClock) updateSample(wallTime time.Time) time.Duration {
-	c.updateMutex.Lock()
-	defer c.updateMutex.Unlock()
 	kernelTime := c.readKernelClock()
 	_, monotonicTime := c.readRuntimeClocks()
-	offset := kernelTime - monotonicTime
-	if previous := c.sample.Load(); previous != nil {
-		offset = max(offset, previous.offset)
+	next := &offsetSample{wallTime, monotonicTime, kernelTime - monotonicTime}
+	for {
+		previous := c.sample.Load()
+		if previous != nil {
+			next.offset = max(next.offset, previous.offset)
+		}
+		if c.sample.CompareAndSwap(previous, next) {
+			return monotonicTime + next.offset
+		}
 	}
-	c.sample.Store(&offsetSample{wallTime, monotonicTime, offset})
-	return monotonicTime + offset
 }
 
 func readRuntimeClocks() (wallTime time.Time, monotonicTime time.Duration) {

@@ -39,3 +39,27 @@ func TestElapsedTimeNeverDecreases(t *testing.T) {
 		previous = actual
 	}
 }
+
+func TestPreemptedReaderBlocksNoOther(t *testing.T) {
+	const suspendDuration = time.Hour
+	var c elapsedClock
+	var isPreempted bool
+	c.readRuntimeClocks = func() (time.Time, time.Duration) { return time.Time{}, 0 }
+	c.readKernelClock = func() time.Duration {
+		if isPreempted {
+			return suspendDuration
+		}
+		isPreempted = true
+		result := make(chan time.Duration, 1)
+		go func() { result <- c.getElapsedTime() }()
+		select {
+		case <-result:
+		case <-time.After(time.Minute):
+			t.Error("the second reader waits for the first")
+		}
+		return 0
+	}
+	if actual := c.getElapsedTime(); actual != suspendDuration {
+		t.Errorf("elapsed time is %s, expected the later reading %s", actual, suspendDuration)
+	}
+}
