@@ -41,7 +41,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		growStack()
 	}
 	bounded := httpserver.WrapWriter(writer, request)
-	h.Handler.ServeHTTP(bounded, request)
+	if countHeaderFields(request) > maxHeaderFieldCount {
+		refuseHeader(bounded, request)
+	} else {
+		h.Handler.ServeHTTP(bounded, request)
+	}
 	bounded.FinishResponse(request)
 }
 

@@ -39,6 +39,8 @@ const (
 	// headerFieldMemoryBytes covers one header field beyond the first unchargedHeaderFieldCount, which the limit on requests covers.
 	headerFieldMemoryBytes    = 160
 	unchargedHeaderFieldCount = 64
+	// maxHeaderFieldCount exceeds the 100 fields that common proxies forward. It bounds a refused request, which has no charge.
+	maxHeaderFieldCount = 128
 	// maxMessageMemoryBytes keeps every message within the limit of a token.
 	maxMessageMemoryBytes = messageMemoryFactor * client.MaxMessageSizeBytes
 )
@@ -123,13 +125,24 @@ func (m *messageMemory) reserveRows(rowCount int) error {
 	return m.growRequestToSize(estimatePlanMemory(nil, rowCount))
 }
 
-// estimateHeaderMemory returns the charge for the header fields and the declared trailers of request.
-func estimateHeaderMemory(request *http.Request) int64 {
+// countHeaderFields includes the declared trailers of request.
+func countHeaderFields(request *http.Request) int {
 	fieldCount := len(request.Trailer)
 	for _, values := range request.Header {
 		fieldCount += len(values)
 	}
-	return headerFieldMemoryBytes * int64(max(0, fieldCount-unchargedHeaderFieldCount))
+	return fieldCount
+}
+
+// refuseHeader responds to a request above maxHeaderFieldCount. It frees the fields first, because the response can wait for the client.
+func refuseHeader(writer http.ResponseWriter, request *http.Request) {
+	request.Header, request.Trailer = http.Header{}, nil
+	writeProblem(writer, newProblem(http.StatusRequestHeaderFieldsTooLarge, client.CodeRequestTooLarge, "the request has more than %d header fields", maxHeaderFieldCount))
+}
+
+// estimateHeaderMemory returns the charge for the header fields and the declared trailers of request.
+func estimateHeaderMemory(request *http.Request) int64 {
+	return headerFieldMemoryBytes * int64(max(0, countHeaderFields(request)-unchargedHeaderFieldCount))
 }
 
 // estimateReceiveBufferMemory returns how much of the body of request net/http can buffer while the handler does not read.

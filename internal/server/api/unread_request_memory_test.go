@@ -108,3 +108,16 @@ func TestListThatWaitsForItsFirstReadIsChargedOnlyItsLength(t *testing.T) {
 	require.EqualValues(t, len(body), heldBytes[0])
 	require.Greater(t, heldBytes[1], int64(bulkBufferMemoryBytes))
 }
+
+func TestRequestWithTooManyHeaderFieldsIsRefusedWithoutThem(t *testing.T) {
+	handler := &Handler{Handler: http.NotFoundHandler()}
+	for fieldCount, expectedStatus := range map[int]int{maxHeaderFieldCount: http.StatusNotFound, maxHeaderFieldCount + 1: http.StatusRequestHeaderFieldsTooLarge} {
+		request, recorder := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
+		for index := range fieldCount {
+			request.Header.Set(fmt.Sprint(index), "")
+		}
+		handler.ServeHTTP(recorder, request)
+		require.Equal(t, expectedStatus, recorder.Code)
+		require.Equal(t, expectedStatus == http.StatusNotFound, len(request.Header) > 0)
+	}
+}

@@ -103,6 +103,7 @@ KINDS: dict[str, tuple[Callable[[], bytes], int]] = {
     "h2-barrier-bodies": (lambda: encode_http2("POST", "/v1/barriers", 2, b" " * 1_000_000 * SCALE), 3000),
     "h2-queued-bodies": (lambda: encode_http2("POST", "/v1/refusals/bulk", 2, b'{"refusals":[{}' + (b',{"id":"' + b"\\u0061" * 6 + b'"}') * 19_999 * SCALE + b"]}"), 3000),
     "h2-headers": (lambda: encode_http2("GET", get_lookup_path(), 250, header_count=450 * SCALE), 70),
+    "h2-accepted-headers": (lambda: encode_http2("GET", get_lookup_path(), 250, header_count=120 * SCALE), 70),
     "h1-headers": (lambda: encode_http1("GET", get_lookup_path(), header_count=4100 * SCALE), 7000),
     "h1-unfinished-headers": (lambda: encode_http1("GET", "/healthz", header_count=4100 * SCALE)[:-2].replace(b"Authorization", b"Other"), 16_000),
     "h2-known-ids": (build_known_ids, 70),
