@@ -21,16 +21,17 @@ type Network struct {
 
 // Member is one institution, or a secondary node named MEMBER/NUMBER, which has no accounts. Keys are hexadecimal.
 type Member struct {
-	Index      int      `json:"index" doc:"Identifies the member in signed batches. It is never reused."`
-	Name       string   `json:"name"`
-	Region     string   `json:"region"`
-	BIC        string   `json:"bic,omitzero"`
-	ClearingID string   `json:"clearing_id,omitzero"`
-	State      string   `json:"state" enum:"active,suspended,removed,secondary"`
-	IsProducer bool     `json:"is_producer"`
-	IsSigner   bool     `json:"is_signer"`
-	PaymentKey string   `json:"payment_key"`
-	MemoKeys   []string `json:"memo_keys" nullable:"false" doc:"X25519 keys, oldest first."`
+	Index             int      `json:"index" doc:"Identifies the member in signed batches. It is never reused."`
+	Name              string   `json:"name"`
+	Region            string   `json:"region"`
+	BIC               string   `json:"bic,omitzero"`
+	ClearingID        string   `json:"clearing_id,omitzero"`
+	State             string   `json:"state" enum:"active,suspended,removed,secondary"`
+	IsProducer        bool     `json:"is_producer"`
+	IsSigner          bool     `json:"is_signer"`
+	PaymentKey        string   `json:"payment_key"`
+	MemoKeys          []string `json:"memo_keys" nullable:"false" doc:"X25519 keys, oldest first."`
+	AdmissionPosition uint64   `json:"admission_position,omitzero" doc:"Only in the network: the size of the ledger at the member's admission. Absent for a founder."`
 }
 
 // Currency is one asset of the ledger.

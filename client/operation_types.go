@@ -26,7 +26,7 @@ type TransferRequest struct {
 	DuplicateCheck *DuplicateCheck `json:"duplicate_check,omitzero" proto:"13" doc:"Refuses the transfer if it equals a recent payment of another origin."`
 }
 
-// BulkRequest holds up to MaxBulkTransferCount independent transfers.
+// BulkRequest holds up to MaxBulkTransferCount transfers, which execute in their order.
 type BulkRequest struct {
 	Transfers []TransferRequest `json:"transfers" proto:"1" maxItems:"20000" nullable:"false"`
 }

@@ -68,7 +68,11 @@ func (p *parser) parseCSV(data []byte) {
 			if len(row.UnknownColumns) > 0 {
 				err = fmt.Errorf("the columns %.40q are unknown and would not reach the creditor; move their values into memo, or delete them", row.UnknownColumns)
 			}
-			p.addPayment(Payment{Number: row.Number, Transfer: transfer}, err)
+			payment, identifier := Payment{Number: row.Number, Transfer: transfer}, row.Cells[creditorColumn]
+			if transfer.Creditor != "" && transfer.Creditor != identifier {
+				payment.formerCreditors = p.directory.listFormerMembers(p.directory.byName[transfer.Creditor][0], identifier, identifier)
+			}
+			p.addPayment(payment, err)
 		}
 	}
 }

@@ -19,10 +19,13 @@ type directory struct {
 	hasBranchMember map[string]bool
 	// clearingNumbers holds the clearing IDs of all members, without their systems.
 	clearingNumbers map[string]bool
+	// removedByBIC and removedByClearingID have the removed members.
+	removedByBIC, removedByClearingID map[string][]*client.Member
 }
 
 func newDirectory(network *client.Network) *directory {
-	d := &directory{network.Currencies, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string]bool{}, map[string]bool{}}
+	d := &directory{network.Currencies, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string][]*client.Member{}, map[string]bool{}, map[string]bool{},
+		map[string][]*client.Member{}, map[string][]*client.Member{}}
 	for index := range network.Members {
 		member := &network.Members[index]
 		d.byName[member.Name] = append(d.byName[member.Name], member)
@@ -39,9 +42,11 @@ func newDirectory(network *client.Network) *directory {
 			d.clearingNumbers[DescribeAgent("", "", member.ClearingID).ClearingID] = true
 		}
 	}
-	for _, index := range []map[string][]*client.Member{d.byBIC, d.byClearingID} {
-		for identifier, members := range index {
-			index[identifier] = omitPredecessors(members)
+	for _, indexes := range [][2]map[string][]*client.Member{{d.byBIC, d.removedByBIC}, {d.byClearingID, d.removedByClearingID}} {
+		for identifier, members := range indexes[0] {
+			if indexes[0][identifier] = omitPredecessors(members); len(members) > 1 || members[0].State == string(protocol.MemberRemoved) {
+				indexes[1][identifier] = slices.DeleteFunc(slices.Clone(members), func(member *client.Member) bool { return member.State != string(protocol.MemberRemoved) })
+			}
 		}
 	}
 	return d

@@ -126,7 +126,13 @@ func (p *Plan) findEqualPayments(ctx context.Context, indexes []int) ([]client.E
 		}
 		return err
 	})
-	return slices.Concat(payments...), err
+	if err != nil {
+		return nil, err
+	}
+	former, err := p.findPaymentsToFormerCreditors(ctx, indexes)
+	found := slices.Concat(slices.Concat(payments...), former)
+	slices.SortStableFunc(found, func(left, right client.EqualPayment) int { return cmp.Compare(left.Index, right.Index) })
+	return slices.CompactFunc(found, func(left, right client.EqualPayment) bool { return left.Index == right.Index }), err
 }
 
 // checkMixedOrigins refuses equal rows of which only one states an ID, since execution would reject the second.

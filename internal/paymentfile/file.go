@@ -112,6 +112,8 @@ type File struct {
 	options Options
 	// derivedIndexes has the indexes of the transfers without a stated ID, by ordinal.
 	derivedIndexes []int
+	// formerDebtors has the removed members whose identifier the node's member has taken over.
+	formerDebtors []string
 }
 
 // Payment is one CSV row or pacs.008 transaction.
@@ -126,8 +128,10 @@ type Payment struct {
 	start, deadline timeLimit
 	// zoneErr is set if a time has an unknown time zone or day. The payment can then be reported, but not sent.
 	zoneErr error
-	isCopy  bool
-	link    link
+	// formerCreditors has the members that the stated creditor can have named before an admission.
+	formerCreditors []string
+	isCopy          bool
+	link            link
 }
 
 // ReadFile reads a file or pipe of at most MaxSizeBytes.
@@ -155,6 +159,7 @@ func ReadFile(path string) ([]byte, error) {
 // apart by content. With defects, it also returns what it could read. Only returns and recalls need lookups.
 func parseFile(data []byte, network *client.Network, options Options, lookups *originalLookups) (*File, *InvalidFileError) {
 	p := &parser{File: &File{network: network, options: options}, directory: newDirectory(network), originalLookups: lookups, idNumbers: map[string]int{}}
+	p.formerDebtors = p.directory.listFormerDebtors(network.Member)
 	p.checkMemoAccess = sync.OnceValue(func() error {
 		_, err := lookups.searchTransfers(client.SearchQuery{Reference: iso20022.NotProvided, Limit: 1})
 		return err

@@ -52,6 +52,10 @@ func (p *parser) parseTransactions(first, end int) {
 		default:
 			err = p.convertTransaction(first+offset, payment)
 		}
+		if creditor, agent := payment.Transfer.Creditor, summary.CreditorAgent; creditor != "" {
+			clearingID := strings.TrimPrefix(agent.ClearingSystem+":"+agent.ClearingID, ":")
+			payment.formerCreditors = p.directory.listFormerMembers(p.directory.byName[creditor][0], agent.BIC, clearingID)
+		}
 		errs[offset] = err
 	})
 	for offset, payment := range payments {

@@ -90,7 +90,7 @@ func buildPlan(ctx context.Context, node Node, data []byte, options Options, tru
 	paymentCount := len(file.Payments)
 	plan := &Plan{file: file, node: node, data: data, Results: make([]Result, paymentCount), requests: make([]client.TransferRequest, paymentCount)}
 	for _, runCheck := range []func(context.Context) error{
-		plan.assignIDs, plan.checkAccounts, plan.checkReference, plan.checkEqualPayments, plan.checkEqualReturns, plan.addVersion3Checks, plan.planManifest,
+		plan.assignIDs, plan.checkFormerDebtors, plan.checkAccounts, plan.checkReference, plan.checkEqualPayments, plan.checkEqualReturns, plan.addVersion3Checks, plan.planManifest,
 	} {
 		if err := runCheck(ctx); err != nil {
 			return nil, fmt.Errorf("nothing was sent: %w", err)
@@ -114,6 +114,7 @@ func (p *Plan) assignIDs(ctx context.Context) (err error) {
 	if p.history, err = loadHistory(ctx, reader, p.file); err != nil {
 		return err
 	}
+	p.restoreFormerCreditors()
 	if reference := p.history.reference; reference != nil {
 		if err := cmp.Or(reference.checkDeletedRows(p.file), p.file.checkContentIDs(ctx, reader)); err != nil {
 			return err

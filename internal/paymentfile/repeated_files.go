@@ -92,11 +92,22 @@ func (p *Plan) findRepeatedPayments(ctx context.Context, indexes []int) ([]clien
 			}
 		}
 	}
-	if p.evidence.addPayments(slices.Concat(separable, unpaid), unsentCount) { // The earlier file can have been paid in part.
+	matches := slices.Concat(separable, unpaid)
+	if p.precedeFirstRun(matches) { // That run has judged them among all rows.
+		unsentCount = len(p.Results)
+	}
+	if p.evidence.addPayments(matches, unsentCount) { // The earlier file can have been paid in part.
 		repeated = append(repeated, separable...)
 	}
 	slices.SortFunc(repeated, func(left, right client.EqualPayment) int { return cmp.Compare(left.Index, right.Index) })
 	return repeated, nil
+}
+
+// precedeFirstRun reports whether each of payments precedes the file's first entry, and equals a row that has no attempt.
+func (p *Plan) precedeFirstRun(payments []client.EqualPayment) bool {
+	return len(payments) > 0 && p.history.firstPosition != nil && !slices.ContainsFunc(payments, func(payment client.EqualPayment) bool {
+		return payment.Position >= *p.history.firstPosition || p.history.payments[payment.Index].last != nil
+	})
 }
 
 // isAtRelease040 reports whether the node would store any origin as that of a derived ID, which refuses every equal row for days.

@@ -138,6 +138,12 @@ func (s *queryService) describeNetwork() (client.Network, error) {
 	for index, member := range head.Configuration.Members {
 		network.Members = append(network.Members, describeMember(index, member))
 	}
+	memberCount := len(s.Network.Configuration.Members)
+	for _, transition := range s.Store.GetTransitions() {
+		for ; memberCount < min(len(transition.Configuration.Members), len(network.Members)); memberCount++ {
+			network.Members[memberCount].AdmissionPosition = transition.Certificate.Checkpoint.LedgerSize
+		}
+	}
 	for _, currency := range head.Configuration.Currencies {
 		description := client.Currency{Code: currency.Code.String(), Exponent: currency.Exponent}
 		for _, amount := range head.ListIssuerAmounts(&currency) {
