@@ -7,6 +7,8 @@ import "fmt"
 type ProvenEpochs struct {
 	Ends []Checkpoint // The last checkpoint of each epoch before Last.
 	Last *Epoch
+	// RemovedMember, unless nil, is the node's own member, whose ledger ends at its removal instead of reaching Last.
+	RemovedMember *MemberIndex
 }
 
 // CheckFinalization fails if statement finalizes a checkpoint that cannot lead to the proven end of its
@@ -38,7 +40,14 @@ func (n *Network) GetProvenEpochs() *ProvenEpochs { return n.provenEpochs.Load()
 // work of retired keys. Only the proven end of an epoch authenticates the entries before it.
 func (n *Network) IsBeforeProvenEpoch(number uint32) bool {
 	proven := n.GetProvenEpochs()
-	return proven != nil && number < proven.Last.Number
+	if proven == nil || number >= proven.Last.Number {
+		return false
+	}
+	epoch, err := n.GetEpoch(number)
+	if member := proven.RemovedMember; member != nil && err == nil && int(*member) < len(epoch.Members) {
+		return epoch.Members[*member].State != MemberRemoved
+	}
+	return true
 }
 
 // GetPeerEpoch returns the later of the current epoch and the last proven one. It selects the peers,

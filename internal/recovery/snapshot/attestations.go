@@ -105,7 +105,8 @@ func (s *Service) collectAttestations(ctx context.Context) error {
 // selectQuorumSnapshot returns attested with the highest snapshot above minHeight that it can download, and that a quorum
 // attests now or in the offers that those signers have stored. Fewer keys than a quorum cannot have invented that one.
 func (s *Service) selectQuorumSnapshot(ctx context.Context, attested tally, minHeight uint64) (_ tally, isFound bool) {
-	attesters := map[Descriptor][]protocol.MemberIndex{}
+	// The signers' current offers of attested.snapshot are invalid once they have destroyed their keys.
+	attesters := map[Descriptor][]protocol.MemberIndex{attested.snapshot: slices.Clone(attested.attestations[attested.snapshot])}
 	for descriptor, signers := range attested.attestations {
 		if len(signers) >= attested.threshold && descriptor.Height > minHeight {
 			attesters[descriptor] = slices.Clone(signers)
@@ -119,7 +120,9 @@ func (s *Service) selectQuorumSnapshot(ctx context.Context, attested tally, minH
 			slices.Sort(signers)
 			attesters[descriptor] = slices.Compact(signers)
 			if len(attesters[descriptor]) >= quorum && (!isFound || descriptor.Height > selected.snapshot.Height) {
-				selected.snapshot, selected.attesters, isFound = descriptor, attested.attestations[descriptor], true
+				if selected, isFound = attested, true; descriptor != attested.snapshot {
+					selected.snapshot, selected.attesters = descriptor, attested.attestations[descriptor]
+				}
 			}
 		}
 		if isFound {

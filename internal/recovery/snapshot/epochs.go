@@ -105,7 +105,8 @@ func (s *Service) collectLatestOffers(ctx context.Context) map[protocol.MemberIn
 // confirmSnapshot returns attested with a snapshot above minHeight that the node may install, given the result of
 // collectLatestOffers. A third of an ended epoch's keys could attest any snapshot, so a quorum of the other signers must
 // know of no later epoch, and no other connected peer may prove one. If this node's vote would complete the quorum, one
-// fewer suffices, together with a recent epochs file or a quorum's attestations of the snapshot.
+// fewer suffices, together with a recent epochs file or a quorum's attestations of the snapshot. With both of those, any number does,
+// because the ledger may have lost its quorum for good.
 func (s *Service) confirmSnapshot(ctx context.Context, signerOffers map[protocol.MemberIndex]*Offer, attested tally, minHeight uint64) (_ tally, isConfirmed bool) {
 	epoch, confirmationCount, otherSignerCount := s.epochs.network.GetCurrentEpoch(), 0, 0
 	for _, signer := range epoch.Signers {
@@ -120,14 +121,14 @@ func (s *Service) confirmSnapshot(ctx context.Context, signerOffers map[protocol
 	s.followEpochs(ctx, s.requestOffers(ctx, s.listLiveNonSigners(epoch)))
 	requiredCount := min(epoch.Quorum, otherSignerCount)
 	isConfirmed = confirmationCount >= requiredCount
-	if !isConfirmed && confirmationCount == epoch.Quorum-1 && epoch.IsSigner(s.Self) && s.CanVoteIn != nil && s.CanVoteIn(epoch) {
-		if isConfirmed = time.Since(s.EpochsFileTime).Abs() < maxEpochsFileAge; !isConfirmed {
-			attested, isConfirmed = s.selectQuorumSnapshot(ctx, attested, minHeight)
-		}
+	completesQuorum := confirmationCount == epoch.Quorum-1 && epoch.IsSigner(s.Self) && s.CanVoteIn != nil && s.CanVoteIn(epoch)
+	hasRecentFile := time.Since(s.EpochsFileTime).Abs() < maxEpochsFileAge
+	if isConfirmed = isConfirmed || (completesQuorum && hasRecentFile); !isConfirmed && (completesQuorum || hasRecentFile) {
+		attested, isConfirmed = s.selectQuorumSnapshot(ctx, attested, minHeight)
 	}
 	if !isConfirmed && time.Since(s.join.warnedAt) >= confirmationWarningInterval {
 		s.join.warnedAt = time.Now()
-		s.Logger.Warn("a snapshot is needed, but too few other signers confirm that its epoch is the latest; a newly exported epochs_file, with its time as epochs_file_time, replaces one of them",
+		s.Logger.Warn("a snapshot is needed, but too few other signers confirm that its epoch is the latest; a newly exported epochs_file, with its time as epochs_file_time, replaces them",
 			"epoch", epoch.Number, "confirmation_count", confirmationCount, "required_count", requiredCount)
 	}
 	return attested, isConfirmed && s.conflicts.err == nil && epoch.Number >= s.Network.GetPeerEpoch().Number

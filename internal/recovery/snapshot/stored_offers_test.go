@@ -80,3 +80,28 @@ func TestStoredOffersProveNoOtherSnapshot(t *testing.T) {
 		require.NoError(t, stuck.joinAfterTimeout(t, 2), name)
 	}
 }
+
+func TestRecentEpochsFileAndAQuorumsOffersReplaceALostQuorum(t *testing.T) {
+	t.Parallel()
+	for _, areKeysDestroyed := range []bool{false, true} {
+		cluster := newTestCluster(t)
+		signers := cluster.startSigners(8)
+		for _, signer := range signers[:2] {
+			require.NoError(t, signer.collectAttestations(t.Context()))
+			pruneToOldestSnapshot(t, signer)
+		}
+		for _, lost := range signers[2:] {
+			cluster.rewriters.Store(lost.Self, func(protocol.Message) protocol.Message { return &Offer{Epoch: 100} })
+		}
+		if areKeysDestroyed {
+			for _, signer := range signers[:2] {
+				signer.Signer, signer.ownSignedAt = protocoltest.GetSigner(signer.Self, "unregistered"), time.Time{}
+			}
+		}
+		subscriber := cluster.startNode(testJoiner, vfs.NewMem())
+		subscriber.Retention = time.Hour
+		subscriber.requireJoinResult(t, nil)
+		subscriber.EpochsFileTime = time.Now()
+		subscriber.requireJoinResult(t, ErrRestart)
+	}
+}

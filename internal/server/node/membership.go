@@ -23,6 +23,11 @@ func (n *node) findSelf() error {
 		return fmt.Errorf("member %q is not in epoch %d: a member admitted later needs an epochs_file that was exported after its admission",
 			n.Member, n.network.GetPeerEpoch().Number)
 	}
+	if n.ProvenEpochs != nil && n.isMemberRemovedIn(n.ProvenEpochs.Last) {
+		proven := *n.ProvenEpochs
+		proven.RemovedMember = &n.member
+		n.network.SetProvenEpochs(&proven)
+	}
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/receiptbuilder"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
@@ -54,4 +55,27 @@ func TestRemovedMemberRecoversItsEntriesAfterTheSignersHavePruned(t *testing.T) 
 		removed.stopNode()
 		require.NoError(t, removed.exitErr)
 	}
+}
+
+func TestRemovedMemberReadsItsLedgerWithALaterEpochsFile(t *testing.T) {
+	testtier.RequireFull(t)
+	c := startCluster(t, nil)
+	debit, config := c.payWithMemo(testPlainMember, 1), c.nodes[testPlainMember].config
+	c.nodes[testPlainMember].stopNode()
+	c.nodes = c.nodes[:testPlainMember]
+	for member := range protocol.MemberIndex(testSignerCount) {
+		require.NoError(t, c.submitAction(1, member, governance.Action{Type: governance.ActionPropose, Change: &governance.Change{Remove: []string{config.Member}}}))
+	}
+	c.requireUpdate(1, governance.Update{Address: "127.0.0.1:101"})
+	c.waitForStatus("the later epoch", func(status client.StatusReport) bool { return status.Checkpoint.Epoch == 2 })
+	document, err := c.nodes[0].GetEpochs(t.Context())
+	require.NoError(t, err)
+	config.ProvenEpochs, err = receiptbuilder.VerifyEpochProof(c.network.Genesis, document)
+	require.NoError(t, err)
+	removed := c.startNode(testPlainMember, config)
+	require.Eventually(t, func() bool {
+		_, err := removed.GetAccount(t.Context(), config.Member, "usd")
+		return err == nil
+	}, testTimeout, 50*time.Millisecond)
+	c.requireMemo(removed, debit, debit.Memo)
 }
