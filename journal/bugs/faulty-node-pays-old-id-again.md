@@ -20,5 +20,7 @@ also adopted an ID of the predecessor. It now ignores such a batch, on every ver
 
 **Cost.** One ID look-up per relayed operation with an old or undated ID; not measured. The drop is counted as `old_id`. On version 5, only the member's own nodes take such an ID, and a client's batch gets a second signature.
 
+The script `faulty-producer-pays-old-id-again.py` has a faulty producer as a real process. The ID gets two entries on version 4, and one on version 5.
+
 **Tests.** `TestFaultyProducerGivesAPaidIDNoSecondEntry`, `TestForgottenIDGetsNoSecondEntryWithoutAnAttestation`, `TestSuccessorNeedsAnAttestationForAnIDThatItsPredecessorMayHavePaid`, `TestNodeSendsNoForwardedBatchWithAPaidID`,
 `TestForwardedBatchWithAnIDOfAPredecessorIsNotAdopted`, `TestProducersDropAnOldIDThatAnotherMemberRelays`, `TestAuditReportsAnIDThatPaysTwice`.

@@ -11,6 +11,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // signAsClient returns a batch without an attestation that cites the head of chain.
@@ -130,4 +131,14 @@ func TestBatchOfVersion4NeedsNoAttestationAfterTheActivation(t *testing.T) {
 			chain.CommitBlock(1, second, citingActivation, citingVersion5).Outcomes)
 		require.True(t, ledger.NeedsAttestation(chain.Network, chain.State.GetHead().Configuration, second))
 	}
+}
+
+func TestIDThatVersion3PaidAheadOfItsTimeStillNeedsNoAttestation(t *testing.T) {
+	chain, paid := chaintest.NewChain(t, protocoltest.NewVersion3Fixture(4, 4, 4)), protocoltest.NewTransfer(1, 0, 1, 5, 0)
+	paid.ID = protocol.SetIDTime(paid.ID, getHeadTimeMs(chain)+chain.Network.Timing.DuplicateWindowMs)
+	assertOutcomes(t, chain.CommitOperations(paid), protocol.OutcomeApplied)
+	activateVersion(chain, protocol.Version4)
+	activateVersion(chain, protocol.Version5)
+	passDuplicateWindow(chain)
+	testtier.RequireKnownIssue(t, "version-3-future-id-pays-again", chain.CommitBlock(1, signAsClient(t, chain, paid)).Outcomes[0] == protocol.OutcomeApplied)
 }

@@ -14,12 +14,14 @@ import (
 func MayRepeatID(network *protocol.Network, store *statestore.Store, batch *protocol.Batch) bool {
 	return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool {
 		minTimeMs := ledger.GetRememberedTimeMs(network, batch.Reference, &operation)
-		kind := operation.Kind
-		if kind == protocol.KindGovernance || kind == protocol.KindExpiryMarker || kind.RevokesToken() || ledger.IsUnusedBefore(network, operation.ID, minTimeMs) {
+		// Before protocol version 4, an ID could get its entry long before its time.
+		kind, isRecent := operation.Kind, ledger.IsUnusedBefore(network, operation.ID, minTimeMs)
+		if kind == protocol.KindGovernance || kind == protocol.KindExpiryMarker || kind.RevokesToken() || (isRecent && network.Configuration.IsVersion4()) {
 			return false
 		}
 		resolution, err := store.ResolveID(operation.GetKey())
 		switch {
+		case isRecent: // Only an entry that the node holds counts, since every failover has such IDs.
 		case err != nil, resolution.MissingEntry != protocol.NoPredecessor, resolution.MissingMarker != protocol.NoPredecessor:
 			return true
 		case resolution.Missing != nil && resolution.GetDecidingEntry().Operation == nil:

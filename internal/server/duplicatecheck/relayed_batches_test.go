@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/duplicatecheck"
 )
 
@@ -36,4 +37,17 @@ func TestBatchMayRepeatOnlyAnIDThatExecutionForgetsDuringItsLifetime(t *testing.
 		}
 		require.False(t, mayRepeatID(newRow(""), newDatedRow(), unusedDated))
 	}
+}
+
+func TestBatchMayRepeatAnIDThatVersion3PaidAheadOfItsTime(t *testing.T) {
+	l := newLedgerFrom(t, protocoltest.NewVersion3Fixture(4, 4, 4))
+	paid, unused := newRow(""), newRow("")
+	idTimeMs := l.network.GetSlotTimeMs(0) + (2 * day).Milliseconds()
+	paid.ID, unused.ID = protocol.SetIDTime(paid.ID, idTimeMs), protocol.SetIDTime(unused.ID, idTimeMs)
+	require.Len(t, l.commitOperations(paid), 1)
+	l.activateVersion4()
+	l.advanceTime(2 * day)
+	reference := protocol.Reference{Slot: l.store.GetHead().Checkpoint.Slot}
+	require.True(t, duplicatecheck.MayRepeatID(l.network, l.store, &protocol.Batch{Reference: reference, Operations: []protocol.Operation{paid}}))
+	require.False(t, duplicatecheck.MayRepeatID(l.network, l.store, &protocol.Batch{Reference: reference, Operations: []protocol.Operation{unused}}))
 }

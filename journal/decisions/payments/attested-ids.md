@@ -48,5 +48,5 @@ One more signature and 98 bytes for a client-signed batch with an undated or old
 
 ## Left
 
-The rule trusts an ID's time, which version 3 did not enforce. An ID that was paid then, more than `max_lifetime_ms` ahead of its time, can be paid again by a faulty producer if its client repeats it there around that time.
+The rule trusts an ID's time, which version 3 did not enforce. An ID that was paid then, more than `max_lifetime_ms` ahead of its time, can be [paid again](../../bugs/version-3-future-id-pays-again.md) by a faulty producer if its client repeats it there around that time.
 Requiring [the suffix](../../bugs/unverifiable-id-pays-twice.md) in execution would close that, but end the failover of every existing client on such a ledger.
