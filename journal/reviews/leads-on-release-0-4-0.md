@@ -37,16 +37,16 @@ Handoff sessions from a faulty node; deletion beside lying keepers; leads 1 to 3
 
 ### Seen, without a reproducer
 
-- `--dry-run` exits with 0 for a new file at a suspended or removed member, and after a revocation of the payment key.
+- `--dry-run` exits with 0 for a new file at a suspended or removed member, and after a revocation of the payment key. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
 - A removed member's node refuses new payments with a retryable 503 `stalled`, forever.
 
 ### From the code only
 
 - A late `withdraw` or `propose` from a crashed node's outbox applies to a later proposal with the same hash (governance/session.go).
 - A thief's updates also use the tokens for restoring the member's address and secondaries.
-- `isWhollyUnpaid` (paymentfile/group_rejection.go) skips the check of equal payments for transactions after the first step that has 20 defects, since they get no memo.
-- An `OrgnlGrpInf` or `OrgnlGrpInfAndCxl` after the last `TxInf` is dropped without an error (iso20022/parse.go, `addSection`). Such a message violates the schema.
-- `BuildVerifiedPayment` checks a memo's UETR, but not its `ClrSysRef`, which can name another transfer.
+- `isWhollyUnpaid` (paymentfile/group_rejection.go) skips the check of equal payments for transactions after the first step that has 20 defects, since they get no memo. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
+- An `OrgnlGrpInf` or `OrgnlGrpInfAndCxl` after the last `TxInf` is dropped without an error (iso20022/parse.go, `addSection`). Such a message violates the schema. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
+- `BuildVerifiedPayment` checks a memo's UETR, but not its `ClrSysRef`, which can name another transfer. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
 - `restore --fill-gaps` of this release migrates a directory of 0.3.0, which that release then refuses.
 
 ### What held
@@ -72,9 +72,9 @@ the v4-files leads on `ComputeKeyedDigest`, `findPayment`, a row inserted after 
 
 ### From the code only
 
-- `ownNode.slot` advances only while `/readyz` passes. So `checkNodes` cancels, after 700 ms, a long read that a 410 has moved to an unready node with the history.
-- `ownNodes.openResponse` returns the first node's permanent 410 even if the other node was only briefly down.
-- `SubmitOrderedTransfers` sends the next part after `unknown_preceding_id`. If the `After` ID becomes final in between, that part overtakes the refused one.
+- `ownNode.slot` advances only while `/readyz` passes. So `checkNodes` cancels, after 700 ms, a long read that a 410 has moved to an unready node with the history. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
+- `ownNodes.openResponse` returns the first node's permanent 410 even if the other node was only briefly down. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
+- `SubmitOrderedTransfers` sends the next part after `unknown_preceding_id`. If the `After` ID becomes final in between, that part overtakes the refused one. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
 - A replaced node that knows none of the member's present nodes, as after a move of all machines, cannot hand over its expired transfers.
 - HTTP/2 streams that never reach the handler stay in `streamCounter` until their connection is idle, which one with an event stream never is.
 - The packaged HAProxy has no place for a third node.
