@@ -10,4 +10,4 @@
 
 **Open.** A flood from thousands of addresses, or from a peer's own, still delays it. Reading and refusing API requests has no CPU share.
 
-**Test.** `TestHandshakeWaitsBehindOneHandshakeOfEachOtherHost`. What is open has no expected-failure test.
+**Tests.** `TestHandshakeWaitsBehindOneHandshakeOfEachOtherHost`. `TestKnownIssueFloodFromManyHostsDelaysAPeer` shows what is open.

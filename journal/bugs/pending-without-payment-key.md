@@ -18,4 +18,4 @@ only the node knows the ID, and the thief of its machine has every key with whic
 
 **Cost.** The cancellation holds no attempt, so a look-up shows no amount, and the token's daily limit stays charged for the day.
 
-**Tests.** `TestRevocationOfThePaymentKeyCancelsPendingTransfers`, `TestAdministrationKeyCancelsOnlyWhileThePaymentKeyIsRevoked`. `TestKnownIssuesOfTheAPIStillShow` shows what is open.
+**Tests.** `TestRevocationOfThePaymentKeyCancelsPendingTransfers`, `TestAdministrationKeyCancelsOnlyWhileThePaymentKeyIsRevoked`. `TestKnownIssuesOfTheAPIStillShow` shows what is open. The tester's script expects an outcome without a request, so it still shows the bug; the adapted copy repeats the command, and passes.

@@ -13,3 +13,6 @@
 **Cost.** In a stall, a token that another node has revoked gets 503 instead of 401.
 
 **Test.** `TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts`.
+
+**Considered for the decline, and not built.** The node could keep it with its arrival time, and drop it if the ledger later shows an earlier removal of its sender. It would then need a durable provisional state that it confirms to the sender and withholds from a third node.
+The present error only refuses one approved payment, whereas a wrongly dropped decline would pay one.

@@ -27,15 +27,17 @@ A reference's manifest, not the request, decides how many rows are read.
 - One token looks up 16 ID lists at once. Beside 17,500 lists with memos, another token then completed 33 payments in 25 s instead of 5.
 
 **Rejected.** Charging a cancellation to the token's memory would refuse it while the large message that it should stop is in progress.
-Refusing many header fields with 431 would add an error for requests that work today.
 
 **Cost.** A token's 101st concurrent file cancellation gets 429, as does a second one beside that of the largest file. About 160 lists of 1 MB, or of unknown length beyond 64 KiB, can be uploading over HTTP/2 for each token.
 The first version also charged that much for [small lists of unknown length](small-lists-without-length-refused.md).
 
-**Left.** Headers that are still arriving precede the handler and need no token. 16,000 connections with 4,100 fields each gave 1,842 MiB.
-Reading and refusing requests has no CPU share. On two cores, the mix of all kinds left another token's payments without a response for 35 s in one of two runs.
-The peak rate is the member's: 8 bulk requests of 20,000 transfers from one token cause 429 for another for about 5 s (`check-capacity-of-one-token.py`).
+**A second round** profiled the mix of all kinds, with two cores for the node on a shared machine. It peaked at 1,604 to 2,232 MiB in six runs, and 41% of the live heap was header maps, many of them of refused requests whose responses waited for the client.
+A request with more than 128 fields now gets 431 after all, and frees them first. The mix then peaked at 1,586 and 1,411 MiB. The profile also showed [a convoy at the clock](clock-readers-form-a-convoy.md), and the member's rate [has a reserve](one-token-takes-member-capacity.md) for other tokens.
 
-**Tests.** `TestHTTP2BodyIsDiscardedBeforeAHandlerThatDoesNotReadIt`, `TestListIsChargedForItsHTTP2ReceiveBuffer`, `TestHeaderFieldsAreChargedWhileTheHandlerRuns`,
+**Open.** That mix still leaves another token's payments without a response, and the node falls behind. Each kind alone does not. Half of the CPU time goes to the collector, and a quarter to `net/http`, which parses a request before its token is known.
+Limiting the new streams of a token's connections to 2,000 per second after a refusal for its share changed nothing in two runs, and was removed. Headers that are still arriving need no token: 16,000 connections with 4,100 fields each gave 1,842 MiB.
+The script `check-uncharged-memory.py mixed` shows it. Its verdict depends on the machine's speed, so it is no expected-failure test.
+
+**Tests.** `TestRequestWithTooManyHeaderFieldsIsRefusedWithoutThem`, `TestHTTP2BodyIsDiscardedBeforeAHandlerThatDoesNotReadIt`, `TestListIsChargedForItsHTTP2ReceiveBuffer`, `TestHeaderFieldsAreChargedWhileTheHandlerRuns`,
 `TestEarlierRowsOfAReferenceAreReservedBeforeTheyAreRead`, `TestFileCancellationsOfOneTokenAreBounded`, `TestStreamCountsAsUnhandledUntilItsHandlerWrites`,
 `TestIDListWaitsBehindTheOthersOfItsToken`, and the script `check-uncharged-memory.py`.

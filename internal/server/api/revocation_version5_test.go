@@ -243,3 +243,23 @@ func TestRemovedMemberWithASecondaryGetsAPermanentResponse(t *testing.T) {
 	assertCode(t, client.CodeUnauthenticated, getError(clerk.GetNetwork(t.Context())))
 	assertCode(t, client.CodeNotFound, getError(node.Client.RevokeToken(t.Context(), "mistyped")))
 }
+
+func TestVersion4RevocationNamesTheReservedTransferOfAForgottenDescendant(t *testing.T) {
+	t.Parallel()
+	ledger, ctx, transfer := newVersion4Ledger(t, 1), t.Context(), newRemittance()
+	node := ledger.AddRestartableNode()
+	ledger.CommitOperations(protocoltest.NewPolicy(0, 1, protocol.AccountPolicy{Incoming: protocol.IncomingRequireAcceptance, TimeoutSeconds: 12 * 3600}))
+	creator, copyDirectory := connectWithToken(t, node, clerkRequest), t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(node.GetTokensDirectory())))
+	must(connectWithToken(t, creator, client.TokenRequest{Name: "child", Scopes: clerkRequest.Scopes}).Client.SubmitTransfer(ctx, transfer, client.Options{}))
+	ledger.CommitDelayedBatches(ledger.DelayBatches(1))
+	restartNode(ledger, node, func() {
+		require.NoError(t, os.RemoveAll(node.GetTokensDirectory()))
+		require.NoError(t, os.CopyFS(node.GetTokensDirectory(), os.DirFS(copyDirectory)))
+	})
+	node.Tokens.ConfirmTime()
+	ledger.AdvanceTime(2 * time.Hour)
+	ledger.CommitOperations()
+	ledger.StartFinalizing()
+	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "clerk")), transfer.ID)
+}
