@@ -22,6 +22,8 @@ type selectedChain struct {
 	// descendants are the blocks with anchorBlock on their chain, itself included, that oldBlocks admits.
 	descendants []*dag.Block
 	oldBlocks   oldBlockLimit
+	// excludedSlots has the slot of each producer's latest block that oldBlocks has not admitted.
+	excludedSlots map[protocol.MemberIndex]protocol.Slot
 	// contenders, unless nil, are the descendants of one old block of the best chain, which is the first.
 	contenders []*dag.Block
 	// blocks is the chain from final, exclusive, to the best descendant.
@@ -65,7 +67,7 @@ func (s *selectedChain) setAnchor(config *Config, anchor protocol.Anchor, block 
 	}
 }
 
-func (s *selectedChain) addBlock(now time.Time, block *dag.Block) {
+func (s *selectedChain) addBlock(now time.Time, timing protocol.Timing, block *dag.Block) {
 	s.acceptedAt[block] = now
 	if s.oldBlocks.admitBlock(block) {
 		s.descendants = append(s.descendants, block)
@@ -75,6 +77,8 @@ func (s *selectedChain) addBlock(now time.Time, block *dag.Block) {
 			s.contenders = nil
 		}
 		s.version++
+	} else if block.HasOnChain(s.anchorBlock) {
+		s.recordExcludedBlock(timing, block)
 	}
 }
 

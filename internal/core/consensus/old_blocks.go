@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality"
@@ -11,6 +12,9 @@ import (
 // maxOldBytes bounds, at the default capacity, the old blocks that a chain merges above the anchor. No broadcast or repair delivers those,
 // so Byzantine producers can give any amount to some signers only, and then merge it at once. The others must fetch it before they can vote.
 const maxOldBytes = 16 << 20
+
+// A producer of release 0.4.0 has no such limit. It is lifted for the current anchor if the chains beyond it are longer by maxExcludedLead.
+const maxExcludedLead = 4 * time.Second
 
 // oldBlockLimit excludes the blocks beyond maxOldBytes from every choice of this node, until its anchor has advanced.
 type oldBlockLimit struct {
@@ -55,4 +59,27 @@ func (l *oldBlockLimit) admitBlock(block *dag.Block) bool {
 		l.remainingBytes[block] = remainingBytes - sizeBytes
 	}
 	return isAdmitted
+}
+
+// recordExcludedBlock lifts the limit if an honest producer extends the chains beyond it, or none extends another chain. Finality could otherwise never pass them.
+func (s *selectedChain) recordExcludedBlock(timing protocol.Timing, block *dag.Block) {
+	if s.excludedSlots == nil {
+		s.excludedSlots = map[protocol.MemberIndex]protocol.Slot{}
+	}
+	s.excludedSlots[block.Producer] = max(s.excludedSlots[block.Producer], block.Slot)
+	var admittedSlot protocol.Slot
+	for _, admitted := range s.descendants {
+		admittedSlot = max(admittedSlot, admitted.Slot)
+	}
+	producerCount := 0
+	for _, slot := range s.excludedSlots {
+		if slot+s.oldBlocks.freshSlots >= admittedSlot {
+			producerCount++
+		}
+	}
+	if producerCount > s.epoch.GetMaxFaultyProducerCount(0) || block.Slot >= admittedSlot+timing.CountSlots(maxExcludedLead.Milliseconds()) {
+		s.oldBlocks.remainingBytes[s.anchorBlock] = math.MaxUint64
+		s.descendants, s.contenders = s.listChainDescendants(s.descendants, s.anchorBlock), nil
+		s.version++
+	}
 }
