@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), testing real TCP and the core.
 
-**Open.** [One entry](crashed-third-with-real-loss.md) has the figures and causes of the step in the delay and of the healed split, and [another](../reviews/core-leads.md) those of the node with one link.
+**Fixed** in the simulator. [One entry](crashed-third-with-real-loss.md) has the figures and causes of the step in the delay and of the healed split, and [another](../reviews/core-leads.md) those of the node with one link.
 
 ## With datagrams
 
@@ -17,7 +17,17 @@
 The rates were thus not the cause at this load. From 8 s after the step on, the median message is under 10 ms later than its path, but a block takes 4 to 6 s to become final.
 Before that, batches miss their slots, because a round trip is the minimum of six probes. After a split on `harsh`, the connections and the first checkpoint took 2.4 s, and a new block was final after 4.0 s.
 
-## Test
+## A producer with one link
 
-`TestKnownIssuesStillShow/network-change-is-slow` leaves one of 30 producers on `harsh` a single link. Its slowest transfer took 17.4, 18.9 and 17.9 s in three seeds, which is more than the
-14.6 s of [the first measurement](../reviews/core-leads.md), with another peer and load. The step in the delay stays just below the limit in the simulator: 9.8 to 11.9 s in six runs of 10 and 16 nodes. So it has no test.
+One of 30 producers on `harsh` kept a single link, and its slowest transfer took 17 to 19 s. Its router sent batches to its own blocks, which reached too few signers to be cited.
+It noticed that late, because it got all blocks by requests, which had raised its timeouts to their maximum of 5 s.
+
+A producer that is connected to at most a third of the signers now uses the other producers. That alone fixed the p99, but left the slowest transfer at 14 to 20 s.
+It therefore also resends at once what waits for its own blocks or for a lost link. The slowest transfer then takes 8.9 to 11.1 s.
+
+**Cost.** In a small part of a partition, the batches of a producer's last blocks are sent twice.
+
+## Tests
+
+`TestProducerWithOneLinkKeepsThePromisedLatency`, and `TestStepOfEveryDelayKeepsThePromisedLatency`, whose slowest transfers take 8.3 to 10.6 s after a step of 700 ms.
+That step takes every delay far beyond the conditions of the 12 s.

@@ -241,6 +241,7 @@ func (r *Router) Advance(now time.Time) []protocol.Envelope {
 	maps.DeleteFunc(r.reservations, func(booked target, _ usage) bool {
 		return r.history.schedule.GetRound(booked.slot).LastSlot <= currentSlot
 	})
+	r.resendUnreachableBatches()
 	r.expireAttempts(now)
 	r.collectOldBranch(now)
 	r.separateExemptWork(now)
