@@ -133,11 +133,14 @@ func (p *Plan) resolveTimeline() {
 	scenario.ratePerSecond = cmp.Or(p.options.RatePerSecond, scenario.ratePerSecond, peakRatePerSecond)
 }
 
+// defaultSignerCount is that of the published measurements.
+const defaultSignerCount = 100
+
 func (p *Plan) resolveCluster() (err error) {
 	p.Spec = p.options.Cluster
 	spec, scenario := &p.Spec, p.scenario
 	layout := devnet.Layout{NodeCount: cmp.Or(spec.NodeCount, scenario.nodeCount, defaultNodeCount), ProducerCount: spec.ProducerCount}
-	layout.SignerCount = cmp.Or(spec.SignerCount, min(layout.NodeCount, cmp.Or(scenario.signerCount, devnet.DefaultSignerCount)))
+	layout.SignerCount = cmp.Or(spec.SignerCount, min(layout.NodeCount, cmp.Or(scenario.signerCount, defaultSignerCount)))
 	if scenario.fault == faultPartitionRoles {
 		layout.ProducerCount = cmp.Or(spec.ProducerCount, layout.SignerCount/2)
 	}

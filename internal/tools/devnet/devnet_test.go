@@ -32,10 +32,10 @@ func stopDevnet(t *testing.T, d *Devnet) {
 
 func TestDefaultRolesAndRegions(t *testing.T) {
 	layout := Layout{NodeCount: 120}
-	if err := layout.ApplyDefaults(); err != nil || layout.ProducerCount != 50 || layout.SignerCount != 100 {
+	if err := layout.ApplyDefaults(); err != nil || layout.ProducerCount != 50 || layout.SignerCount != 50 {
 		t.Fatalf("%d producers, %d signers, error %v", layout.ProducerCount, layout.SignerCount, err)
 	}
-	if actual := layout.DescribeMember(53); actual.Member != "member-053" || actual.Region != "africa" || actual.IsProducer || !actual.IsSigner {
+	if actual := layout.DescribeMember(53); actual.Member != "member-053" || actual.Region != "africa" || actual.IsProducer || actual.IsSigner {
 		t.Errorf("unexpected member %+v", actual)
 	}
 }

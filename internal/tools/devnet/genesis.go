@@ -14,11 +14,11 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/tools/ceremony"
 )
 
-// The default sizes. The first members are the producers and the signers.
+// The default sizes. The first members are the producers and the signers. With more signers, a faulty third of those could be most of the producers.
 const (
 	DefaultNodeCount     = 7
 	DefaultProducerCount = 50
-	DefaultSignerCount   = 100
+	DefaultSignerCount   = DefaultProducerCount
 )
 
 const (
