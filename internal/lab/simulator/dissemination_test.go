@@ -60,7 +60,7 @@ func TestRegionWithSilentRelaysStillVotes(t *testing.T) {
 	t.Parallel()
 	runOnEachVersion(t, func(t *testing.T, version uint32) {
 		hasFallback := false
-		for seed := range uint64(3) {
+		for seed := uint64(0); seed < 3 || (!hasFallback && seed < 10); seed++ { // The genesis hash selects the relays.
 			config := newDisseminationConfig(seed, "wan", "silent-relays", 10, 31, 20*time.Second)
 			config.TransfersPerSecond, config.ByzantineMembers = 5, nil
 			for _, member := range listMemberRange(0, 31) {
