@@ -1,4 +1,4 @@
-# Bug: blocked-udp-with-loss (open)
+# Bug: blocked-udp-with-loss (partly fixed)
 
 **Cause.** A TCP connection on a long path loses a round trip or more with each lost packet, and starts slowly. [Datagrams with parity](../decisions/network/uplink-trains.md#results) avoid both. Where a firewall blocks UDP, nodes fall back to TCP.
 The README had three rows for this. Each case has its own entry, with the attempts to fix it. All figures are for 300 ms between regions.
@@ -10,7 +10,7 @@ The README had three rows for this. Each case has its own entry, with the attemp
 | [A lying third at 1% loss, simulated](attack-onset-with-loss.md) | 12 to 26 s in many runs, sometimes with refusals. A crashed third once gave 13 s. That is [worse than with release 0.3.0's rules](../reviews/promise-check-of-version-4.md#review-of-the-changed-fault-tests). | 4 to 8 s |
 | [A crashed third at 1% emulated loss, with 2 KB at 5,000/s](../reviews/reproducers-on-version-4.md#failures) | 10 to 22 s, where release 0.3.0 took 6 to 9 s. One run each. | 2.5 to 3.5 s at 2,000/s. Four cores did not carry 5,000/s. |
 
-## An attempt in the fork choice
+## A first attempt
 
 An independent tester (a model), testing the known issues, found that three tests had been moved from TCP to datagrams, and failed on TCP. All figures below are simulated, on `harsh` with 1% loss: the p99 of a run's worst 10 s.
 
@@ -43,12 +43,46 @@ With it, the crash and `unreported-large` pass that test on TCP. `evasive-flip` 
 **Why it is not applied.** A signer that was paused for 2 s receives a burst of late blocks, and then holds their delay for 10 s. That failed `TestEveryAttackTakesEffectAndIsSurvived/version_3/periodic-late-branch`, where the attack no longer took effect.
 All other tests of the simulator passed, except that the mutation test was not run. Ignoring medians above 2 s, which the patch also does, did not help. The next thing to try is to start the hold only after late blocks have arrived at two times at least a second apart.
 
-**Left.** The three tests of packet loss still run only on datagrams. The simulator has no congestion window, and nothing here was run on real lossy TCP.
+## Timeouts for slow blocks
+
+About 2,500 simulated runs each drew a seed, a scenario and random values for up to 25 rules, and a regression gave each rule's effect by itself. The standard error is 2 to 3%.
+Traces of the slowest runs then showed two causes that no single timeout had revealed.
+
+- **No block was preferable.** A signer prefers no block that omits acknowledged blocks of 2.5Δ ago. With loss, every honest block does, and preferences stayed at the anchor for 8 s.
+- **No liar was demoted.** A block counted as late at the time of its repair, which a third of the honest ones reach. In one run each liar had about 190 such counts and each honest producer 60, so all saturated.
+  The voters' inventories at 3.5Δ gave 175 against 2.
+
+While the stride is 4 or was so in the last 10 s, or the median block takes longer than that round, these apply:
+
+| Rule | Effect on the p99 with TCP and loss |
+|---|---|
+| A round's deadline is 3Δ instead of 2Δ | -6% and -11% in two series |
+| Δ is the blocks' whole delay, up to 0.8 s, instead of three quarters | -2 to -7% |
+| A block needs an acknowledgment from 3.5Δ on, instead of 2.5Δ | 0 to -5% |
+| A preferred block must include those of 5Δ ago (3.5Δ at other times) | -2 and -8% |
+| A block is late from 3.5Δ on, and not at its repair | -4%, together with the deadline. It also brings the settled p99 of `unreported-large` from up to 19 s to about 7. |
+
+Two more apply at all times. Coordinating signers treat twice as many blocks as a tie, which gave 0 to -5%. One late block demotes a signer that casts no votes in every layout, which gave attacks on datagrams -9%.
+
+**What failed.** These gained nothing, or lost:
+
+| Change | Result |
+|---|---|
+| Rounds of six slots, which would have needed version 5 | 0%, so version 5 has no such rule |
+| A longer window for the blocks' growth, also a rule of validity | +5% |
+| Repairs at twice the median delay; at 0.6 of it | +12%; +6% |
+| A routing margin of one more round trip | 0 to -5%, but +16% for attacks from most of the producers |
+| Δ up to 1.2 s | 0 to -3%, but +10% for those attacks |
+| An agreement timeout of 6Δ | -9 to -15% for those attacks, where it now applies. On TCP it gave single runs of 20 and 24 s. |
+| Earlier nominations, an earlier or later coordination, repairs during it, more copies of a resend, halving saturated counts | Within the error |
+
+## What is left
+
+Beside liars, TCP with loss still exceeds 12 s, mostly in the first 10 s of an attack, before the liars are demoted. So the attacks of the three tests of packet loss still run only on datagrams.
+Even with the liars demoted in advance, those runs took 7 to 11 s. A real fix probably needs redundancy on TCP itself, such as copies of votes and shards on several connections.
+
+The simulator has no congestion window, so it does not show the case without BBR.
 The Python scripts of the first two cases above are in `internal/lab/knownissues/testdata/network` at commit d83c466f.
 
-**Tests.** `TestKnownIssuesStillShow/blocked-udp-with-loss` runs `boundary-echoed` on 25 nodes, with 1% loss again instead of 3%. `TestBlocksThatOneRegionLacksKeepThePromisedLatency`, which has no loss, runs on TCP again.
-
-## Rule for version 5
-
-A header's preferred stride may also be 6. It may not be 5, because every stride must divide the period of 12 slots, so a producer that computes 5 states 6. `MaxStride` then bounds Δ at 0.9 s, and the merge capacity that governance checks must allow for it.
-The table's last row used that rule with a threshold of 0.8 s for the hold. Its two misses were up to 15.2 s, so it does not close the bug alone.
+**Tests.** `TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency` runs its crash on TCP again, with its seeds and limits. `TestSlowBlockIsLateOnlyLongAfterItsRepair` has the rule for late blocks.
+`TestKnownIssuesStillShow/blocked-udp-with-loss` runs `boundary-echoed` on 25 nodes.

@@ -1,4 +1,4 @@
-# Liars that are most of the producers can raise the block limit
+# Liars that are most of the producers can raise the block limit (open)
 
 **Found by** an independent tester (a model), testing latency under stress.
 
@@ -9,4 +9,4 @@ So a rule can only count producers. A threshold that 33 liars cannot reach is 34
 [That was built, and refused 42,041 transfers](lying-signers-hold-most-producers.md#what-failed). It would also undo [the rule for crashed producers](half-of-producers-down-collapses.md).
 Where every signer is a producer, both thresholds hold.
 
-**Test.** `TestKnownIssuesStillShow/lying-signers-hold-most-producers` covers the layout, and `TestProducersWithoutARecentBlockPreventGrowthOnlyUpToVersion4` the thresholds.
+**Test.** `TestLyingSignersRaiseTheBlockLimitOnlyIfNotAllSignersProduce` expects the bug with 100 signers, and none with 50.

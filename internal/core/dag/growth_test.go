@@ -7,6 +7,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 func TestOnlyAMajorityOfRecentProducersRaisesTheBlockLimits(t *testing.T) {
@@ -116,4 +117,28 @@ func TestProducersWithoutARecentBlockPreventGrowthOnlyUpToVersion4(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestLyingSignersRaiseTheBlockLimitOnlyIfNotAllSignersProduce(t *testing.T) {
+	const producerCount = 50
+	computeGrowthPercent := func(signerCount int) int {
+		network := protocol.NewNetwork(protocoltest.NewFixture(signerCount, producerCount, signerCount).Genesis)
+		epoch, config := network.GetCurrentEpoch(), makeConfig(makeParameters(3, 10, 20), 100)
+		rule := epoch.GetGrowthRule(network.Timing)
+		config.GetGrowthRule = func(uint32) protocol.GrowthRule { return rule }
+		f, parent := newFixture(t, config), "A"
+		var anchor protocol.Anchor
+		for index := range producerCount {
+			header := f.makeHeader(fmt.Sprint(index+1), protocol.Slot(index+1), parent)
+			if header.Producer = protocol.MemberIndex(index); index >= producerCount-(signerCount-epoch.Quorum) {
+				header.BodySizeBytes = uint32(rule.BaseLimits.SizeBytes)
+			}
+			parent, anchor.Block = getName(f.insertHeader(header)), header.Hash
+		}
+		return f.ComputeGrowthPercent(anchor, producerCount)
+	}
+	if actual := computeGrowthPercent(producerCount); actual != 0 {
+		t.Errorf("the growth is %d%% with equal sets, expected 0", actual)
+	}
+	testtier.RequireKnownIssue(t, "lying-producers-raise-block-limit", computeGrowthPercent(2*producerCount) > 0)
 }

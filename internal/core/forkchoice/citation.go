@@ -29,6 +29,7 @@ func (s *Selector) NewCitationCheck(state State, slot protocol.Slot) func(*dag.B
 	isAcknowledged, previousSlot := s.newAcknowledgmentCheck(state), s.getPreviousRound(slot).FirstSlot
 	voterReports := s.resolveInventoriesOf(state, s.listVoters(state.Epoch), time.Time{})
 	supported := s.FindSupported(state)
+	acknowledgmentDelay := state.scaleDelayBound(s.selectByBlockDelay(state.Now, acknowledgmentDelayPercent, slowAcknowledgmentDelayPercent))
 	return func(block *dag.Block) bool {
 		switch age := s.GetStartTime(slot).Sub(s.GetStartTime(block.Slot)); {
 		case s.schedule.IsOverdue && age < state.scaleDelayBound(minCitedAgePercent):
@@ -37,7 +38,7 @@ func (s *Selector) NewCitationCheck(state State, slot protocol.Slot) func(*dag.B
 			return true
 		case s.isPassedOver(block.Producer):
 			return countHolders(voterReports, block) >= state.Epoch.Quorum
-		case !s.schedule.IsOverdue && (block.Slot >= previousSlot || age < state.scaleDelayBound(acknowledgmentDelayPercent)):
+		case !s.schedule.IsOverdue && (block.Slot >= previousSlot || age < acknowledgmentDelay):
 			return true
 		}
 		return (s.ownBlock != nil && includesBlock(s.ownBlock, block)) || isAcknowledged(block)

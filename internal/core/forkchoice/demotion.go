@@ -12,7 +12,7 @@ import (
 
 // Coordination bounds the delay that withheld blocks cause, but is slow. So a node demotes the producers whose blocks
 // repeatedly reach a quorum late, and then rarely needs to coordinate. It decides that alone, from what it receives anyway.
-// Finality never depends on it: a demotion lapses, and a nominated block always gets a vote (journal/decisions/consensus/acknowledged-citations.md).
+// Finality never depends on it: every demotion ends in a stall, and a nominated block always gets a vote (journal/decisions/consensus/acknowledged-citations.md).
 const (
 	// A block is late at a signer that lacks it lateBlockPercent of Δ after its production.
 	lateBlockPercent = 250
@@ -27,6 +27,9 @@ const (
 	voterDuration = 2 * time.Second
 	// Packet loss rarely keeps an honest signer out of the finalizations of withholdingDuration.
 	withholdingDuration = 3 * time.Second
+	// Every count ends once the final block has not changed for stallPercent of Δ, when nominations start. Producers skip turns in a
+	// stall, and a nominator selects no block that is passed over.
+	stallPercent = 2000
 )
 
 type demotionState struct {
@@ -34,6 +37,9 @@ type demotionState struct {
 	// votedSlots has the slot of each signer's latest finalization, and finalSlot the highest of them.
 	votedSlots map[protocol.MemberIndex]protocol.Slot
 	finalSlot  protocol.Slot
+	// checkedSlot has been finalSlot since checkedAt.
+	checkedSlot protocol.Slot
+	checkedAt   time.Time
 	// overdueAt is when finality was last overdue.
 	overdueAt time.Time
 	// absentSigners is replaced, and never modified.
@@ -65,8 +71,15 @@ func (s *Selector) listVoters(epoch *protocol.Epoch) []protocol.MemberIndex {
 // The caller must not modify the result.
 func (s *Selector) GetAbsentSigners() []protocol.MemberIndex { return s.demotion.absentSigners }
 
-// RecordLateBlock counts the block of turn as late. A count starts only if finality has recently been overdue.
+// RecordLateBlock counts the block of turn, which is missing at the time of its repair. A third of the slow blocks are, so recordMissingBlocks counts those later.
 func (s *Selector) RecordLateBlock(now time.Time, turn protocol.Turn) {
+	if !s.hasSlowBlocks(now) {
+		s.countLateBlock(now, turn)
+	}
+}
+
+// countLateBlock starts a count only if finality has recently been overdue.
+func (s *Selector) countLateBlock(now time.Time, turn protocol.Turn) {
 	record, isKnown := s.demotion.records[turn.Producer]
 	if turn.Slot > record.lastSlot && (isKnown || now.Sub(s.demotion.overdueAt).Abs() < demotionDuration) {
 		s.demotion.records[turn.Producer] = latenessRecord{min(record.lateBlockCount+1, maxLateBlockCount), cmp.Or(record.firstSlot, turn.Slot), turn.Slot}
@@ -86,41 +99,53 @@ func (s *Selector) UpdateDemotions(state State) {
 	if len(demotion.records) == 0 && state.Now.Sub(demotion.overdueAt).Abs() >= demotionDuration {
 		return
 	}
+	if demotion.checkedAt.IsZero() || demotion.checkedSlot != demotion.finalSlot {
+		demotion.checkedSlot, demotion.checkedAt = demotion.finalSlot, state.Now
+	}
+	if s.hasSlowBlocks(state.Now) {
+		s.recordMissingBlocks(state)
+	}
 	s.recordBlocksThatVotersLack(state)
+	if s.schedule.IsOverdue && state.Now.Sub(demotion.checkedAt) > state.scaleDelayBound(stallPercent) {
+		clear(demotion.records)
+	}
 	maps.DeleteFunc(demotion.records, func(_ protocol.MemberIndex, record latenessRecord) bool {
 		return state.Now.Sub(s.GetStartTime(record.lastSlot)).Abs() > GetLapseTime(s.Network, state.Epoch, record.lateBlockCount)
 	})
 	s.schedule.SetDemotedProducers(s.selectDemotedProducers(state.Epoch))
 }
 
-// selectDemotedProducers returns no more producers than can be Byzantine. Load and packet loss make every producer's blocks late,
+// selectDemotedProducers returns no more producers than can be Byzantine, of which those that are down come first. Load and packet loss make every producer's blocks late,
 // so the count of a voter must be over twice that of the worst producer that cannot be Byzantine.
 func (s *Selector) selectDemotedProducers(epoch *protocol.Epoch) []protocol.MemberIndex {
 	getCount := func(producer protocol.MemberIndex) int { return s.demotion.records[producer].lateBlockCount }
 	producers := slices.SortedFunc(slices.Values(epoch.Producers), func(a, b protocol.MemberIndex) int { return cmp.Compare(getCount(b), getCount(a)) })
 	faultyCount := epoch.GetMaxFaultyProducerCount(0)
-	minCount, maxVoterCount := 2*getCount(producers[faultyCount])+1, faultyCount
+	downSignerCount := len(slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool { return s.isLive(signer) || epoch.IsProducer(signer) }))
+	minCount, maxVoterCount := 2*getCount(producers[epoch.GetMaxFaultyProducerCount(downSignerCount)])+1, faultyCount
 	if epoch.MayHaveFaultyProducerMajority() { // Timely Byzantine blocks could otherwise get every honest producer demoted.
 		maxVoterCount = (len(producers) - faultyCount) / 2
 	}
-	var nonVoters, voters []protocol.MemberIndex
+	var down, nonVoters, voters []protocol.MemberIndex
 	for _, producer := range producers {
-		if s.withholdsVotes(producer) {
+		if !s.isLive(producer) && getCount(producer) > 0 {
+			down = append(down, producer)
+		} else if s.withholdsVotes(producer) {
 			nonVoters = append(nonVoters, producer)
 		} else if getCount(producer) >= max(minCount, MinLateBlockCount) && len(voters) < maxVoterCount {
 			voters = append(voters, producer)
 		}
 	}
-	demoted := append(nonVoters, voters...)
+	demoted := slices.Concat(down, nonVoters, voters)
 	return demoted[:min(len(demoted), faultyCount)]
 }
 
-// withholdsVotes reports whether producer has signed no finalization since its first late block and for withholdingDuration, if most producers can be Byzantine.
-// One late block then demotes it, also while finality is overdue: in a second rotation such a majority would withhold blocks of twice the size.
+// withholdsVotes reports whether producer is a signer that has signed no finalization since its first late block and for withholdingDuration.
+// One late block then demotes it, also while finality is overdue: in a second rotation the liars could withhold blocks of twice the size.
 func (s *Selector) withholdsVotes(producer protocol.MemberIndex) bool {
 	votedSlot := s.demotion.votedSlots[producer]
 	isSilent := votedSlot+s.Network.Timing.CountSlots(withholdingDuration.Milliseconds()) < s.demotion.finalSlot
-	return isSilent && votedSlot < s.demotion.records[producer].firstSlot && s.Network.GetCurrentEpoch().MayHaveFaultyProducerMajority()
+	return isSilent && votedSlot < s.demotion.records[producer].firstSlot && s.Network.GetCurrentEpoch().IsSigner(producer)
 }
 
 // GetLapseTime returns how long a count of lateBlockCount lasts after the last late block.
@@ -133,13 +158,14 @@ func GetLapseTime(network *protocol.Network, epoch *protocol.Epoch, lateBlockCou
 // is late only if its producer is demoted. That demotion would otherwise lapse while it extends a withheld branch.
 func (s *Selector) recordBlocksThatVotersLack(state State) {
 	voters, lateCounts := s.listVoters(state.Epoch), map[*dag.Block]int{}
+	lateDelay := state.scaleDelayBound(s.selectByBlockDelay(state.Now, lateBlockPercent, slowLateBlockPercent))
 	for _, voter := range voters {
 		reports := s.resolveInventoriesOf(state, []protocol.MemberIndex{voter}, state.Now.Add(-2*state.DelayBound))
 		if len(reports) == 0 {
 			continue
 		}
 		roundTripTime, _ := s.Peers.GetRoundTripTime(voter)
-		dueTime := s.inventories[voter].time.Add(-roundTripTime/2 - state.scaleDelayBound(lateBlockPercent))
+		dueTime := s.inventories[voter].time.Add(-roundTripTime/2 - lateDelay)
 		endSlot := s.schedule.GetRound(s.Network.GetSlotAt(dueTime) + 1).FirstSlot
 		_, isCoordinating := s.inventories[voter].GetPreference()
 		isOmitted := func(block *dag.Block) bool { return !reports[0].includesBlock(block) }
@@ -154,7 +180,7 @@ func (s *Selector) recordBlocksThatVotersLack(state State) {
 				continue
 			}
 			if lateCounts[block]++; len(voters)-lateCounts[block] < state.Epoch.Quorum {
-				s.RecordLateBlock(state.Now, protocol.Turn{Slot: block.Slot, Producer: block.Producer})
+				s.countLateBlock(state.Now, protocol.Turn{Slot: block.Slot, Producer: block.Producer})
 			}
 		}
 	}

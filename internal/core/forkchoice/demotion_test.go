@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 // recordLateBlocks counts a late block of each of producers in the slots from 1 to blockCount.
@@ -137,4 +138,49 @@ func TestCoordinatingSignerListsNoDemotedBlockAndThatIsNotLate(t *testing.T) {
 	f.addPreferences(0, signerCount, other.Hash)
 	f.UpdateDemotions(f.state)
 	require.Empty(t, f.demotion.records)
+}
+
+func TestDemotionsEndInAStall(t *testing.T) {
+	f := newDemotingFixture(t)
+	f.schedule.IsOverdue = true
+	f.recordLateBlocks(maxLateBlockCount, 3)
+	require.NotEmpty(t, f.listDemotedProducers())
+	f.state.Now = f.state.Now.Add(f.state.scaleDelayBound(stallPercent) + time.Millisecond)
+	require.Empty(t, f.listDemotedProducers())
+}
+
+func TestProducersThatAreDownUseUpTheDemotions(t *testing.T) {
+	const byzantineCount = (signerCount - 1) / 3
+	f := newDemotingFixture(t)
+	producers := f.state.Epoch.Producers
+	down := producers[len(producers)-byzantineCount:]
+	for _, producer := range down {
+		f.isDown[producer] = true
+	}
+	f.demotion.finalSlot = 100 // No producer has voted.
+	f.recordLateBlocks(maxLateBlockCount, producers...)
+	require.Equal(t, down, f.listDemotedProducers())
+}
+
+func TestOneLateBlockDemotesASilentSignerButNoOtherProducer(t *testing.T) {
+	const silentSigner, plainProducer = 0, 9
+	f := newDemotingFixture(t)
+	f.Network = protocol.NewNetwork(protocoltest.NewFixture(signerCount+1, 10, 7).Genesis)
+	f.state.Epoch, f.demotion.finalSlot = f.Network.GetCurrentEpoch(), 100
+	f.recordLateBlocks(1, silentSigner, plainProducer)
+	require.Equal(t, []protocol.MemberIndex{silentSigner}, f.listDemotedProducers())
+}
+
+func TestSlowBlockIsLateOnlyLongAfterItsRepair(t *testing.T) {
+	f := newDemotingFixture(t)
+	f.schedule.Strides = [...]uint8{protocol.MaxStride, protocol.MaxStride, protocol.MaxStride, protocol.MaxStride}
+	turn := f.addBlock(5, 0, 0, f.genesis)
+	missing := protocol.Turn{Slot: turn.Slot, Producer: f.getProducer(turn.Slot, 1)}
+	f.RecordLateBlock(f.state.Now, missing)
+	require.Empty(t, f.demotion.records)
+	f.state.Now = f.GetStartTime(turn.Slot).Add(f.state.scaleDelayBound(slowLateBlockPercent))
+	f.RecordArrival(f.state.Now, &protocol.Header{Slot: turn.Slot, Producer: turn.Producer}, delayBound)
+	f.UpdateDemotions(f.state)
+	require.Contains(t, f.demotion.records, missing.Producer)
+	require.NotContains(t, f.demotion.records, turn.Producer)
 }

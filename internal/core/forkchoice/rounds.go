@@ -21,7 +21,7 @@ const (
 // getDeadline returns when round closes without its missing blocks. Δ after its first block is a lower
 // bound, so a clock that is ahead, or a load that delays every block, does not close it early.
 func (s *Selector) getDeadline(state State, round protocol.Round) time.Time {
-	deadline := s.Network.GetSlotTime(round.LastSlot).Add(deadlineFactor * state.DelayBound)
+	deadline := s.Network.GetSlotTime(round.LastSlot).Add(s.selectByBlockDelay(state.Now, deadlineFactor, slowDeadlineFactor) * state.DelayBound)
 	var firstArrivalTime time.Time
 	for slot, currentSlot := round.FirstSlot, s.Network.GetSlotAt(state.Now); slot <= currentSlot; slot++ {
 		if held := s.slots[slot]; held != nil && (firstArrivalTime.IsZero() || held.firstArrivalTime.Before(firstArrivalTime)) {

@@ -38,6 +38,8 @@ type strideState struct {
 	// growthDelay is the time that the median block needs for its bytes above maxOrdinarySizeBytes. Up to the default
 	// capacity it is zero, because an attack also makes blocks grow, and then needs prompt repairs.
 	growthDelay time.Duration
+	// slowEndSlot is slowHoldTime after the latest round of protocol.MaxStride.
+	slowEndSlot protocol.Slot
 	// final is the block from which the schedule was computed.
 	final *dag.Block
 }
@@ -56,6 +58,9 @@ func (s *Selector) GetSchedule() *protocol.Schedule { return &s.schedule }
 func (s *Selector) UpdateSchedule(now time.Time, epoch *protocol.Epoch, final *dag.Block) {
 	const pastPeriodCount = 2
 	slot := s.Network.GetSlotAt(now)
+	if s.schedule.GetRound(slot).GetStride() == protocol.MaxStride {
+		s.strides.slowEndSlot = slot + s.Network.Timing.CountSlots(slowHoldTime.Milliseconds())
+	}
 	firstPeriod := max(uint64(slot/protocol.StridePeriodSlots), pastPeriodCount) - pastPeriodCount
 	if firstPeriod == s.schedule.FirstPeriod && s.strides.final == final {
 		return
@@ -158,7 +163,7 @@ func (s *Selector) GetDelayBound(now time.Time, networkDelayBound time.Duration)
 	if stride := s.schedule.GetRound(s.Network.GetSlotAt(now)).GetStride(); stride > 1 {
 		delay = max(delay, time.Duration(stride)*slotDuration)
 	}
-	return max(networkDelayBound, delay*3/4)
+	return max(networkDelayBound, s.selectByBlockDelay(now, delay*3/4, delay))
 }
 
 // GetPreferredStride returns the stride that the own block of slot asks for.

@@ -38,13 +38,6 @@ var reproducers = map[string]reproducer{
 		seedCount: 12, findViolation: findSlowInterval,
 		newConfig: selectAttack("false-region-voting-large", simulator.Scenario{MemberCount: 22, ProducerCount: 11, AttacksFromProducers: true, LossPercent: 5}),
 	},
-	"honest-producers-get-demoted": {
-		firstSeed: 7700, seedCount: 12, findViolation: findSlowInterval,
-		newConfig: func(t *testing.T, seed uint64) simulator.Config {
-			return newHarshConfig(t, seed, simulator.Scenario{Name: "crash-jitter", MemberCount: 22, ProducerCount: 11, LossPercent: 1, Duration: time.Minute})
-		},
-	},
-	"network-change-is-slow":   {seedCount: 3, newConfig: newSingleLinkConfig, findViolation: findSlowInterval},
 	"resumption-on-long-paths": {seedCount: 3, newConfig: newQuorumRestartConfig, findViolation: findSlowResumption},
 }
 
@@ -64,16 +57,6 @@ func newHarshConfig(t *testing.T, seed uint64, scenario simulator.Scenario) simu
 func selectAttack(behavior string, scenario simulator.Scenario) func(*testing.T, uint64) simulator.Config {
 	scenario.Name, scenario.Behaviors = "byzantine", []string{behavior}
 	return func(t *testing.T, seed uint64) simulator.Config { return newHarshConfig(t, seed, scenario) }
-}
-
-// newSingleLinkConfig cuts all links of a producer but one.
-func newSingleLinkConfig(t *testing.T, seed uint64) simulator.Config {
-	config := newHarshConfig(t, seed, simulator.Scenario{MemberCount: 30, TransfersPerSecond: 100})
-	config.Faults = []simulator.Fault{{
-		Kind: simulator.FaultPartition, At: faultStart, Duration: config.Duration - faultStart,
-		Members: []protocol.MemberIndex{0}, ReachablePeers: []protocol.MemberIndex{2},
-	}}
-	return config
 }
 
 // newQuorumRestartConfig stops all ten signers, and starts seven again. Three of those had stopped 30 s before the others.

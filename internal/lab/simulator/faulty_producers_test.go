@@ -48,3 +48,42 @@ func TestEquivocationFloodKeepsThePromisedLatency(t *testing.T) {
 	t.Parallel()
 	runAttackOnHarsh(t, "equivocation-flood", Scenario{MemberCount: 20, ProducerCount: 20, LossPercent: 5, Duration: 25 * time.Second}, 30003, 30010, 30012, 30020, 30031)
 }
+
+func TestHonestProducersOfHalfAsManyAsSignersKeepThePromisedLatency(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	for _, scenario := range []Scenario{
+		{Name: "crash-jitter", LossPercent: 1, Duration: time.Minute},
+		{Name: "steady", LossPercent: 5, IsTCPOnly: true, Duration: 20 * time.Second},
+	} {
+		scenario.MemberCount, scenario.ProducerCount = 22, 11
+		runSeedsWithLinks(t, scenario, 7700, 4, func(t *testing.T, config Config) { runWithinPromisedLatency(t, config) })
+	}
+}
+
+func TestLiarsThatSplitPreferencesOrCensorNearbyKeepEveryTransferWithinThePromise(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	for _, behavior := range []string{"two-majorities", "echoed-regional", "false-region-voting", "adapted"} {
+		scenario := Scenario{Name: "byzantine", Behaviors: []string{behavior}, MemberCount: 22, LossPercent: 5, Duration: 30 * time.Second}
+		runSeedsWithLinks(t, scenario, 0, 3, requireEveryTransferWithinPromise)
+	}
+}
+
+func TestMixedLiarsAmongFiftySignersKeepEveryTransferWithinThePromise(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	runSeedsWithLinks(t, Scenario{Name: "byzantine", MemberCount: 50, LossPercent: 1, Duration: 20 * time.Second}, 0, 2, requireEveryTransferWithinPromise)
+}
+
+func TestFillerOfAThirdCausesNoRefusalAfterAStepOfOneMember(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	scenario := Scenario{Name: "byzantine", Behaviors: []string{"full-blocks"}, Network: labnet.NetworkWAN, MemberCount: 10, Duration: 25 * time.Second}
+	runSeedsWithLinks(t, scenario, 0, 2, func(t *testing.T, config Config) {
+		config.TransfersPerSecond, config.OperationSizeBytes, config.MemoSizeBytes = 500, 0, transferSizeBytes
+		config.Overload = Overload{At: 20 * time.Second, Duration: 10 * time.Second, Members: listMemberRange(9, 1), TransfersPerSecond: 1600}
+		require.NoError(t, config.SetAttack(Attack{Members: listMemberRange(0, 3), Behaviors: scenario.Behaviors, At: faultStart}))
+		runWithinPromisedLatency(t, config)
+	})
+}

@@ -62,7 +62,12 @@ func TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency(t *testing.T) {
 		t.Run(fmt.Sprint(scenario.Name, scenario.Behaviors), func(t *testing.T) {
 			t.Parallel()
 			scenario.MemberCount, scenario.LossPercent = 10, 1
-			requirePromisedLatency(t, scenario, 9*time.Second)
+			test := func(t *testing.T, scenario Scenario) { requirePromisedLatency(t, scenario, 9*time.Second) }
+			if scenario.Name == "crash" {
+				runOnEachTransport(t, scenario, test)
+			} else {
+				test(t, scenario) // On TCP, attacks are the known issue blocked-udp-with-loss.
+			}
 		})
 	}
 }

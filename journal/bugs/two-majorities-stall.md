@@ -1,0 +1,10 @@
+# Two apparent majorities could stall finality (does not show)
+
+**Found by** reading the journal and the code.
+
+**Suspicion.** Liars can make two chains appear supported, and one simulated run stalled for 16.6 s [before a timeout was raised](../decisions/consensus/coordination-on-real-links.md#two-majorities).
+
+**Result.** `two-majorities` and `echoed-regional` on 22 signers, `harsh` and 5% loss had no transfer above 7.7 s in three seeds each. In 24 more runs on 16 signers, the worst p99 was 8.3 s.
+That proves no bound for every schedule. Nominations start after 20Δ without a finalization whatever the preferences are, and need an honest nominator's turn.
+
+**Test.** `TestLiarsThatSplitPreferencesOrCensorNearbyKeepEveryTransferWithinThePromise`.
