@@ -24,6 +24,9 @@ const (
 // CountersignatureSizeBytes is what Countersign adds to the encoding of a batch, including the marker.
 const CountersignatureSizeBytes = 2 + len(PublicKey{}) + len(Signature{})
 
+// MaxCountersignedSizeBytes bounds a batch with its Countersignature, for which clients leave no room.
+const MaxCountersignedSizeBytes = MaxBatchSizeBytes + CountersignatureSizeBytes
+
 // Countersignature attests a batch that a client has signed.
 type Countersignature struct {
 	Key       PublicKey // The identity key of the attesting node.
@@ -43,8 +46,8 @@ func SignNodeBatch(configuration *Configuration, genesisHash Hash, signer Signer
 	return signBatchSection(genesisHash, signer, reference, append(section, encodeExtensionsSection(extensions)...), operations)
 }
 
-// Countersign returns b with a Countersignature by identitySigner, which replaces any other. It fails if the result exceeds
-// MaxBatchSizeBytes, or b has an attestation under its own signature, or is the result of an ExternalSigner.
+// Countersign returns b with a Countersignature by identitySigner, which replaces any other. It fails if b has an attestation
+// under its own signature, or is the result of an ExternalSigner.
 func (b *Batch) Countersign(genesisHash Hash, identitySigner Signer) (*Batch, error) {
 	if b.deferred != nil {
 		return nil, errors.New("the batch awaits the signature of an external signer")
@@ -71,6 +74,13 @@ func (b *Batch) computeSignedDigest(header []byte) Hash {
 		content = b.Operations[index].Hash.AppendTo(content)
 	}
 	return sha256.Sum256(content)
+}
+
+func (b *Batch) getMaxSizeBytes() int {
+	if b.Countersignature != nil {
+		return MaxCountersignedSizeBytes
+	}
+	return MaxBatchSizeBytes
 }
 
 func (b *Batch) getSignedDigest() *Hash {

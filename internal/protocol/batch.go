@@ -158,8 +158,8 @@ func readFilteredBatch(reader *codec.Reader) *Batch {
 	}
 	batch.Member = batch.Operations[0].Member
 	batch.Signature = ReadSignature(reader)
-	if batch.Encoded = reader.GetBytesSince(startOffset); batch.GetSizeBytes() > MaxBatchSizeBytes {
-		reader.Fail("batch size %d exceeds the maximum %d", batch.GetSizeBytes(), MaxBatchSizeBytes)
+	if batch.Encoded = reader.GetBytesSince(startOffset); batch.GetSizeBytes() > batch.getMaxSizeBytes() {
+		reader.Fail("batch size %d exceeds the maximum %d", batch.GetSizeBytes(), batch.getMaxSizeBytes())
 	}
 	return batch
 }

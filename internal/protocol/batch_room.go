@@ -26,6 +26,9 @@ func (c *Configuration) AddBatchRoom(timing Timing, limits BlockLimits) BlockLim
 		}
 		return max(limit, baseLimit/baseDivisor+room)
 	}
+	if c.IsVersion5() {
+		limits.SizeBytes = max(limits.SizeBytes, MaxCountersignedSizeBytes)
+	}
 	base := c.GetBlockLimits(timing)
 	return BlockLimits{
 		SizeBytes:      addRoom(limits.SizeBytes, base.SizeBytes, MaxBatchSizeBytes, otherBytesDivisor),

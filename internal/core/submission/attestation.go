@@ -20,5 +20,5 @@ func (r *Router) attestBatch(batch *protocol.Batch) *protocol.Batch {
 	if countersigned, err := batch.Countersign(r.config.Network.GenesisHash, signer); err == nil {
 		return countersigned
 	}
-	return batch // It lacks the room or its signature, so it is from protocol version 4 and needs no attestation.
+	return batch // It lacks its signature, so it is from protocol version 4 and needs no attestation.
 }

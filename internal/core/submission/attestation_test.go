@@ -3,6 +3,7 @@ package submission
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -65,4 +66,30 @@ func TestBatchThatAwaitsAnExternalSignerKeepsItsSignature(t *testing.T) {
 	signed, err := requireOnlyTracked(t, h.router).batch.RequestSigned(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, h.network.Verify(signed))
+}
+
+func TestCountersignedBatchOfTheMaximumSizeReachesABlock(t *testing.T) {
+	for _, producerCount := range []int{1, 10} {
+		genesis := protocoltest.NewVersion5Fixture(60, 50, 50).Genesis
+		genesis.Configuration.Parameters.ProducersPerSlot, genesis.Configuration.Parameters.MaxBlockBytes = producerCount, protocol.MaxBatchSizeBytes
+		genesis.Predecessors = []protocol.ClosedLedger{{UsedIDs: []protocol.UsedIDs{{Member: genesis.Configuration.Members[routingMember].Name}}}}
+		h := newHarnessFrom(genesis)
+		h.router.config.IdentitySigner = protocoltest.GetSigner(routingMember, "identity")
+		operations := make([]protocol.Operation, 400)
+		for index := range operations {
+			operations[index] = h.newTransfer(routingMember, 1000)
+		}
+		batch, err := protocol.SignBatch(h.network.GenesisHash, h.router.signer, h.router.final, operations)
+		require.NoError(t, err)
+		for index := range protocol.MaxBatchSizeBytes - len(batch.Encoded) {
+			operations[index%len(operations)].Memo = append(operations[index%len(operations)].Memo, 0)
+		}
+		batch, err = protocol.SignBatch(h.network.GenesisHash, h.router.signer, h.router.final, operations)
+		require.NoError(t, err)
+		h.router.AddBatch(batch)
+		require.Len(t, requireOnlyTracked(t, h.router).batch.Encoded, protocol.MaxCountersignedSizeBytes)
+		h.runLoad(20*time.Millisecond, time.Second)
+		h.runFor(2 * time.Second)
+		require.Equal(t, h.operationCount, h.includedCount, "%d producers per slot", producerCount)
+	}
 }

@@ -44,16 +44,15 @@ var ErrNeedsAttestation = errors.New("only a node of the signing member can subm
 
 // checkAttestation returns an error if batch needs an attestation that the node cannot add.
 func (m *Machine) checkAttestation(batch *protocol.Batch, head *ledger.Summary, maxSignatureCount int) error {
-	const maxSizeBytes = protocol.MaxBatchSizeBytes - protocol.CountersignatureSizeBytes
 	switch network := m.config.Network; {
 	case !head.LacksAttestation(network, batch):
 		return nil
 	case batch.Member != m.config.Self:
 		minTimeMs := ledger.GetRememberedTimeMs(network, batch.Reference, &batch.Operations[0]) + network.Timing.MaxLifetimeMs
 		return fmt.Errorf("%w; this node admits only a UUID of version 7 with a time from %s on", ErrNeedsAttestation, formatTime(minTimeMs))
-	case batch.GetSizeBytes() > maxSizeBytes || batch.CountSignatures() >= maxSignatureCount:
-		return fmt.Errorf("%w: the batch has %d bytes and %d signatures, expected at most %d and %d, because the node adds its attestation",
-			ErrInvalidOperation, batch.GetSizeBytes(), batch.CountSignatures(), maxSizeBytes, maxSignatureCount-1)
+	case batch.CountSignatures() >= maxSignatureCount:
+		return fmt.Errorf("%w: the batch has %d signatures, expected at most %d, because the node adds its attestation",
+			ErrInvalidOperation, batch.CountSignatures(), maxSignatureCount-1)
 	}
 	return nil
 }

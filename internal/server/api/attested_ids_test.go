@@ -3,6 +3,7 @@ package api_test
 import (
 	"encoding/json"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -122,4 +123,23 @@ func TestNodeSendsNoForwardedBatchWithAPaidID(t *testing.T) {
 			s.requireLookup("404 retryable", companion, s.debtor)
 		})
 	}
+}
+
+func TestNodeAttestsABatchOfTheMaximumSize(t *testing.T) {
+	s, _ := newAgedScenario(t, protocol.Version5)
+	transfers := make([]protocol.Operation, 400)
+	for index := range transfers {
+		transfers[index] = protocoltest.NewTransfer(uint64(100+index), debtorMember, creditorMember, 1, 0)
+		transfers[index].Memo = make([]byte, 1000)
+	}
+	shorter := s.signAsClient(transfers...)
+	transfers, reference := slices.Clone(shorter.Operations), shorter.Reference
+	for index := range transfers {
+		transfers[index].Memo = slices.Clone(transfers[index].Memo)
+	}
+	for index := range protocol.MaxBatchSizeBytes - len(shorter.Encoded) {
+		transfers[index%len(transfers)].Memo = append(transfers[index%len(transfers)].Memo, 0)
+	}
+	require.Nil(t, s.postBatch(s.debtor, must(protocol.SignBatch(s.GetNetwork().GenesisHash, protocoltest.GetSigner(debtorMember, "payment"), reference, transfers))).Error)
+	require.Len(t, s.DelayBatches(len(transfers))[0].Encoded, protocol.MaxCountersignedSizeBytes)
 }

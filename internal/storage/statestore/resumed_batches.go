@@ -16,7 +16,7 @@ func (b resumedBatch) appendTo(buffer []byte) []byte {
 }
 
 func readResumedBatch(reader *codec.Reader) resumedBatch {
-	encoded := reader.ReadBytes("batch size", protocol.MaxBatchSizeBytes)
+	encoded := reader.ReadBytes("batch size", protocol.MaxCountersignedSizeBytes)
 	return resumedBatch{encoded, readOutcomes(reader, reader.ReadCount("outcome count", protocol.MaxBatchOperationCount))}
 }
 

@@ -40,6 +40,7 @@ Only the last was built.
 - The first markers were the operation counts 2,001 and 2,002. A batch with one operation too many then got an error about trailing bytes. They are now counts that no batch of 512 KiB can have.
 - The router attests whatever the outbox gives it, and the outbox adopted a forwarded batch for its expired operations without regard to the others. A faulty peer could so have had the debtor's own node send a paid ID, which also bypassed the producers' check on version 4.
 - At the activation, the router could countersign a batch whose external signer had not signed it yet, and so send an invalid signature. It was found by reading; `TestBatchThatAwaitsAnExternalSignerKeepsItsSignature` shows it.
+- The countersignature first counted toward the size limit of a batch. The released Go client fills a batch to within 57 bytes of that, so a node refused some of its full batches. The limit now excludes it, and a block with room for one batch has 98 bytes more if its limit is exactly one batch.
 - The auditor rebuilds batches from entries, and failed on every ledger older than 12 hours until it counted them as attested. An export does not show attestations, as it shows no signature. The audit still lists each ID that took effect twice.
 
 ## Cost
