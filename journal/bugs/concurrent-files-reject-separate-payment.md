@@ -1,4 +1,4 @@
-# Concurrent files reject one separate equal payment
+# Concurrent files reject one separate equal payment (partly fixed)
 
 **Found by** an independent tester (a model), testing the fixes of payment files.
 
@@ -16,7 +16,7 @@ The repeat then meets a final payment, and gets `equal_payment`. The command sea
 | Refuse with 503, or a retryable 409 | Both were tried. 503 leaves the rows in doubt and moves the client to a node that lacks the equal row. The Go client did not repeat a 409. |
 | Build the whole plan again | With `--retry-rejected` it would retry what this run has just had rejected. |
 
-**Limit.** Two files that go to different nodes of the member at the same moment still race, and the later row gets `AM05`. It passes with `--retry-rejected`.
+**Open.** Two files that go to different nodes of the member at the same moment still race, and the later row gets `AM05`. It passes with `--retry-rejected`. `TestKnownIssueConcurrentFilesAtTwoNodesRejectASeparatePayment` shows that.
 
 **Cost.** Files with an equal row wait for each other's finality. `POST /v1/iso20022` gets 429 instead of a later `AM05`. The outbox counts the digests of its pending rows that state an ID.
 

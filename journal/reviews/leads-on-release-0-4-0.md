@@ -38,7 +38,7 @@ Handoff sessions from a faulty node; deletion beside lying keepers; leads 1 to 3
 ### Seen, without a reproducer
 
 - `--dry-run` exits with 0 for a new file at a suspended or removed member, and after a revocation of the payment key. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
-- A removed member's node refuses new payments with a retryable 503 `stalled`, forever.
+- A removed member's node refuses new payments with a retryable 503 `stalled`, forever. [Fixed](../bugs/leads-on-files-and-own-nodes.md).
 
 ### From the code only
 

@@ -157,6 +157,7 @@ func (s *submissionService) submitBatch(writer http.ResponseWriter, request *htt
 		return newSignatureProblem("batch", err)
 	}
 	readiness := s.getReadiness()
+	readiness.isMemberRemoved = readiness.isMemberRemoved && batch.Member == s.Self
 	// Every member has the encrypted operation, so repeating it under another key proves no right to its memo.
 	options.omitMemos = options.omitMemos || !submission.HasAuthorityAt(s.Store.GetHead().Configuration, batch, s.GetTime().UnixMilli())
 	refusal := cmp.Or(readiness.refusal, s.checkPredecessorBatch(batch), operationbuilder.CheckIDs(batch.Operations...), checkUnusedExtensions(batch), s.checkBatchDeadlines(batch),

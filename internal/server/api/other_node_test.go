@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -152,4 +153,16 @@ func TestRowWithAShortLifetimeWaitsForNoBarrier(t *testing.T) {
 	})}, paymentfile.Options{ExpiresAt: testLedger.GetTime().Add(20 * time.Second)}, row)
 	require.NoError(t, sendPlan(t, plan, true))
 	require.True(t, isSubmitted)
+}
+
+func TestKnownIssueConcurrentFilesAtTwoNodesRejectASeparatePayment(t *testing.T) {
+	t.Parallel()
+	testLedger, primary, secondary := startCurrentSecondary(t)
+	first, second := newRowRequest("1"), newRowRequest("1")
+	require.NoError(t, sendPlan(t, planRows(t, primary.Client, paymentfile.Options{}, first, newRowRequest("2")), false))
+	delayed := testLedger.DelayBatches(2)
+	require.NoError(t, sendPlan(t, planRows(t, secondary.Client, paymentfile.Options{}, second, newRowRequest("3")), false))
+	testLedger.CommitDelayedBatches(append(delayed, testLedger.DelayBatches(2)...))
+	actual := must(secondary.Client.GetTransfer(t.Context(), secondary.Member, second.ID, client.Options{Wait: true}))
+	testtier.RequireKnownIssue(t, "concurrent-files-reject-separate-payment", actual.Reason == "AM05")
 }

@@ -27,11 +27,14 @@ type readiness struct {
 	refusal error
 	// mayPredateVersion4 is that of outbox.SubmitOptions.
 	mayPredateVersion4 bool
+	// isMemberRemoved means that no later checkpoint restores the authority of the operations' member.
+	isMemberRemoved bool
 }
 
 func (s *revocationService) getReadiness() (result readiness) {
 	status := s.Node.GetStatus()
 	result.mayPredateVersion4 = !s.Store.GetHead().Configuration.IsVersion4()
+	result.isMemberRemoved = s.isRemoved() && !s.Network.IsBeforeProvenEpoch(s.Store.GetHead().Configuration.Number)
 	if s.Submissions.CheckWrites() != nil {
 		result.refusal = newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "the node cannot store new operations, because a write to its disk has not returned")
 	}
@@ -51,12 +54,13 @@ func (s *revocationService) getReadiness() (result readiness) {
 
 // mergeWith returns the readiness of a request during which the node had both.
 func (r readiness) mergeWith(other readiness) readiness {
-	return readiness{cmp.Or(r.unreadiness, other.unreadiness), cmp.Or(r.refusal, other.refusal), r.mayPredateVersion4 || other.mayPredateVersion4}
+	return readiness{cmp.Or(r.unreadiness, other.unreadiness), cmp.Or(r.refusal, other.refusal), r.mayPredateVersion4 || other.mayPredateVersion4,
+		r.isMemberRemoved && other.isMemberRemoved}
 }
 
 // replaceStaleError returns the retryable 503 instead of err if err may result from outdated state.
 func (r readiness) replaceStaleError(err error) error {
-	if r.unreadiness != nil && dependsOnLedgerState(err) {
+	if r.unreadiness != nil && dependsOnLedgerState(err) && (!r.isMemberRemoved || !errors.Is(err, outbox.ErrUnauthorized)) {
 		return r.unreadiness
 	}
 	return err

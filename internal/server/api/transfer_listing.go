@@ -183,29 +183,39 @@ func (l *transferListing) addEntryAt(position uint64) error {
 
 // readHistory reads the newest first. With a status, a transfer that was reserved is at its decision.
 func (l *transferListing) readHistory() error {
+	nextCursor, err := l.readHistoryPage(l.cursorNumber)
+	// A cancelled file leaves many entries without a row.
+	for head := l.head; err == nil && nextCursor != nil && len(l.states)+len(l.undetermined) == 0 && l.examinedCount < maxExaminedCount; l.head = head {
+		cursor := nextCursor
+		if nextCursor, err = l.readHistoryPage(cursor); err != nil { // The next page reports the error.
+			nextCursor, err, l.examinedCount = cursor, nil, maxExaminedCount
+		}
+	}
+	if nextCursor != nil {
+		l.nextCursor = strconv.FormatUint(*nextCursor, 10)
+	}
+	return err
+}
+
+func (l *transferListing) readHistoryPage(cursor *uint64) (nextCursor *uint64, _ error) {
 	listEntries := l.Store.ListOutcomes
 	if len(l.filter.Kinds) > 0 {
 		listEntries = l.Store.ListEntries
 	}
-	page, err := listEntries(l.filter, statestore.PageQuery{Cursor: l.cursorNumber, IsDescending: true, Limit: l.limit})
+	page, err := listEntries(l.filter, statestore.PageQuery{Cursor: cursor, IsDescending: true, Limit: l.limit})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	l.head = page.Head
-	if page.NextCursor != nil {
-		l.nextCursor = strconv.FormatUint(*page.NextCursor, 10)
-	}
+	l.head, l.examinedCount = page.Head, l.examinedCount+max(1, len(page.Entries))
 	cache := idStates{}
 	for _, entry := range page.Entries {
-		if err := l.addHistoryEntry(entry, cache); err != nil {
-			if len(l.states) == 0 {
-				return err
-			}
-			l.nextCursor = strconv.FormatUint(entry.Position, 10) // The next page reports the error.
-			break
+		if err := l.addHistoryEntry(entry, cache); err != nil && len(l.states) == 0 {
+			return nil, err
+		} else if err != nil {
+			return &entry.Position, nil // The next page reports the error.
 		}
 	}
-	return nil
+	return page.NextCursor, nil
 }
 
 // readID looks id up for every debtor, and so finds at most one transfer per member.
