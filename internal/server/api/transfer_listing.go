@@ -209,10 +209,12 @@ func (l *transferListing) readHistoryPage(cursor *uint64) (nextCursor *uint64, _
 	l.head, l.examinedCount = page.Head, l.examinedCount+max(1, len(page.Entries))
 	cache := idStates{}
 	for _, entry := range page.Entries {
-		if err := l.addHistoryEntry(entry, cache); err != nil && len(l.states) == 0 {
-			return nil, err
-		} else if err != nil {
-			return &entry.Position, nil // The next page reports the error.
+		if err := l.addHistoryEntry(entry, cache); err != nil {
+			if len(l.states) == 0 {
+				return nil, err
+			}
+			page.NextCursor = &entry.Position // The next page reports the error.
+			break
 		}
 	}
 	return page.NextCursor, nil
