@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,12 +43,23 @@ func BenchmarkRandomFaultsWithRelays(b *testing.B) {
 func TestRelaysReduceMessagesWithoutFallbacks(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	config := newDisseminationConfig(1, "wan", "healthy", 10, 75, 0) // A third of the signers are relays.
+	// Of 75 signers a third are relays, and of 45 over half, which leaves a measured 70% of the messages.
+	for signerCount, maxPercent := range map[int]uint64{75: 50, 45: 75} {
+		t.Run(fmt.Sprint(signerCount, " signers"), func(t *testing.T) {
+			t.Parallel()
+			checkMessageReduction(t, signerCount, maxPercent)
+		})
+	}
+}
+
+// checkMessageReduction requires that relays leave at most maxPercent of the finality messages.
+func checkMessageReduction(t *testing.T, signerCount int, maxPercent uint64) {
+	config := newDisseminationConfig(1, "wan", "healthy", 10, signerCount, 0)
 	config.TransfersPerSecond, config.LateMessagesPerMille = 5, 0
 	regional := runOrFail(t, enableRelays(config))
 	config.VoteDissemination = voterelay.ModeDirect
 	direct := runOrFail(t, config)
-	if regional.VoteFallbackCount > 0 || direct.RelayedVoteCount > 0 || 2*regional.Costs.FinalityMessageCount > direct.Costs.FinalityMessageCount {
+	if regional.VoteFallbackCount > 0 || direct.RelayedVoteCount > 0 || 100*regional.Costs.FinalityMessageCount > maxPercent*direct.Costs.FinalityMessageCount {
 		t.Errorf("%d fallbacks and %d messages with relays; %d relayed votes and %d messages without",
 			regional.VoteFallbackCount, regional.Costs.FinalityMessageCount, direct.RelayedVoteCount, direct.Costs.FinalityMessageCount)
 	}
