@@ -8,7 +8,7 @@
 a repeat at the member's other node, or after a lost disk, would pay it under the next key, and so would its `retry_id`.
 
 **Fix.** In protocol version 5, the administration key may sign cancellations while the payment key is revoked. `revoke-payment-key` cancels the transfers, exchanges, returns and recalls that its node lists as pending.
-A repeat of the command does only that, at any node of the member.
+A repeat of the command does only that, at any node of the member. No load limit refuses these cancellations, since nothing else would drain an outbox that a thief has filled.
 
 **Tried and withdrawn.** A rule that gave the nodes' identity keys that authority ended every pending operation without a request. It failed `TestOnlyARegisteredKeyConsumesAChosenID`: between the first two steps of the runbook,
 the thief of a machine could consume the member's future IDs, as in [identity-key-consumes-ids](identity-key-consumes-ids.md).
@@ -18,4 +18,4 @@ only the node knows the ID, and the thief of its machine has every key with whic
 
 **Cost.** The cancellation holds no attempt, so a look-up shows no amount, and the token's daily limit stays charged for the day.
 
-**Tests.** `TestRevocationOfThePaymentKeyCancelsPendingTransfers`, `TestAdministrationKeyCancelsOnlyWhileThePaymentKeyIsRevoked`. `TestKnownIssuesOfTheAPIStillShow` shows what is open. The tester's script expects an outcome without a request, so it still shows the bug; the adapted copy repeats the command, and passes.
+**Tests.** `TestRevocationOfThePaymentKeyCancelsPendingTransfers`, `TestAdministrationKeyCancelsOnlyWhileThePaymentKeyIsRevoked`, `TestOverloadRefusesNoCancellationOfAPendingIDByTheAdministrationKey`. `TestKnownIssuesOfTheAPIStillShow` shows what is open. The tester's script expects an outcome without a request, so it still shows the bug; the adapted copy repeats the command, and passes.

@@ -174,6 +174,11 @@ func (m *Machine) checkBatch(batch *protocol.Batch, head *ledger.Summary, newInd
 	} else if !hasPayment && int(m.table.governanceCounts[batch.Member])+len(batch.Operations) <= reservedGovernanceCount {
 		return nil
 	}
+	// Only the administration key's cancellations drain the outbox of a member without a payment key, which a thief may have filled.
+	if hasPayment && batch.Key == head.Configuration.GetMemberKeys(batch.Member).Administration &&
+		!slices.ContainsFunc(newIndexes, func(index int) bool { return m.table.records[batch.Operations[index].GetKey()] == nil }) {
+		return nil
+	}
 	var loadErr error
 	if m.limiter.addsBatchLoad(batch) {
 		loadErr = m.limiter.checkLoad()

@@ -26,6 +26,7 @@ func (s *State) CancelPendingOperations(ctx context.Context, node *client.Client
 	if err != nil {
 		return 0, err
 	}
+	var batches []client.SignedBatch
 	for chunk := range slices.Chunk(ids, maxCancellationCount) {
 		var cancellations []protocol.Operation
 		for _, id := range chunk {
@@ -33,20 +34,22 @@ func (s *State) CancelPendingOperations(ctx context.Context, node *client.Client
 		}
 		batch, err := s.requestSignedBatch(ctx, key, cancellations)
 		if err != nil {
-			return count, err
+			return 0, err
 		}
-		results, err := node.SubmitBatch(ctx, batch, client.Options{Wait: true, OmitMemos: true})
-		if err != nil {
-			return count, err
-		}
-		for index, result := range results {
-			if result.Error != nil {
-				return count, fmt.Errorf("id %s: %w", chunk[index], result.Error)
+		batches = append(batches, batch)
+	}
+	for _, shouldWait := range []bool{false, true} { // Every batch is stored before the wait for the first.
+		for batchIndex, batch := range batches {
+			results, err := node.SubmitBatch(ctx, batch, client.Options{Wait: shouldWait, OmitMemos: true})
+			if err != nil {
+				return 0, err
 			}
-			count++
+			if index := slices.IndexFunc(results, func(result client.Result) bool { return result.Error != nil }); index >= 0 {
+				return 0, fmt.Errorf("id %s: %w", ids[batchIndex*maxCancellationCount+index], results[index].Error)
+			}
 		}
 	}
-	return count, nil
+	return len(ids), nil
 }
 
 func listPendingIDs(ctx context.Context, node *client.Client, debtor string) (ids []protocol.OperationID, _ error) {
