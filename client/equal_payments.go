@@ -23,16 +23,25 @@ type DuplicateCheck = operationbuilder.DuplicateCheck
 
 // EqualPayment is the latest payment because of which the node refuses a transfer with a DuplicateCheck.
 type EqualPayment struct {
-	Index         int       `json:"index" doc:"The index of the transfer in the request."`
-	ID            string    `json:"id" format:"uuid" doc:"The earlier payment, or the retry that paid it."`
-	Status        Status    `json:"status" enum:"reserved,final,rejected" doc:"Only the file command gets rejected, for an unpaid attempt that does not refuse the transfer."`
+	Index         int              `json:"index" doc:"The index of the transfer in the request."`
+	ID            string           `json:"id" format:"uuid" doc:"The earlier payment, or the retry that paid it."`
+	Status        Status           `json:"status" enum:"reserved,final,rejected" doc:"Only the file command gets rejected, for an unpaid attempt that does not refuse the transfer."`
+	Position      uint64           `json:"position"`
+	Time          time.Time        `json:"time" doc:"The ledger time at which it was paid or reserved."`
+	HasOrigin     bool             `json:"has_origin" doc:"False if it was sent without a duplicate_check, as all payments were before protocol version 4."`
+	RetriedID     string           `json:"retried_id,omitzero" format:"uuid" doc:"The equal attempt, if that is unpaid and id is its retry. A retry can have other content."`
+	HasStatedID   bool             `json:"has_stated_id,omitzero" doc:"Both the payment and the transfer are rows that state their own ID."`
+	MayBeSeparate bool             `json:"may_be_separate,omitzero" doc:"They also share neither a reference nor a MsgId, so only further equal rows show a repeated file."`
+	FilePositions []uint64         `json:"file_positions,omitzero" nullable:"false" doc:"With may_be_separate: the positions of the latest equal entries from the payment's file, paid or not."`
+	Earlier       []EarlierPayment `json:"earlier,omitzero" nullable:"false" doc:"With has_stated_id: the latest equal payments before this one that also count."`
+}
+
+// EarlierPayment is a further equal payment with a stated ID. Its fields are those of EqualPayment.
+type EarlierPayment struct {
+	ID            string    `json:"id" format:"uuid"`
 	Position      uint64    `json:"position"`
-	Time          time.Time `json:"time" doc:"The ledger time at which it was paid or reserved."`
-	HasOrigin     bool      `json:"has_origin" doc:"False if it was sent without a duplicate_check, as all payments were before protocol version 4."`
-	RetriedID     string    `json:"retried_id,omitzero" format:"uuid" doc:"The equal attempt, if that is unpaid and id is its retry. A retry can have other content."`
-	HasStatedID   bool      `json:"has_stated_id,omitzero" doc:"Both the payment and the transfer are rows that state their own ID."`
-	MayBeSeparate bool      `json:"may_be_separate,omitzero" doc:"They also share neither a reference nor a MsgId, so only further equal rows show a repeated file."`
-	FilePositions []uint64  `json:"file_positions,omitzero" nullable:"false" doc:"With may_be_separate: the positions of the latest equal entries from the payment's file, paid or not."`
+	Time          time.Time `json:"time"`
+	MayBeSeparate bool      `json:"may_be_separate,omitzero"`
 }
 
 // String returns a predicate for the refused transfer.

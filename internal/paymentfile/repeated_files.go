@@ -83,6 +83,12 @@ func (p *Plan) findRepeatedPayments(ctx context.Context, indexes []int) ([]clien
 			case isUnpaidStatus(payment.Status):
 				unpaid = append(unpaid, payment)
 			case searchCount < maxSearchCount && p.exemptOwnRow(&payment, indexesByID):
+				if hidden := p.findHiddenPayment(&payment, indexesByID); hidden != nil && !hidden.MayBeSeparate {
+					repeated = append(repeated, *hidden)
+					continue
+				} else if hidden != nil {
+					separable = append(separable, *hidden)
+				}
 				indexes = append(indexes, payment.Index)
 			case payment.MayBeSeparate:
 				separable = append(separable, payment)
@@ -219,6 +225,23 @@ func (p *Plan) exemptOwnRow(payment *client.EqualPayment, indexesByID map[string
 		return false
 	}
 	return true
+}
+
+// findHiddenPayment returns a payment that is no row of this file, and that the exemption of the file's row own would let a
+// new row pass, or nil. It prefers one with the same reference.
+func (p *Plan) findHiddenPayment(own *client.EqualPayment, indexesByID map[string]int) (hidden *client.EqualPayment) {
+	if p.history.payments[own.Index].last != nil {
+		return nil // The first attempt was compared with those.
+	}
+	for _, earlier := range own.Earlier {
+		if _, isOwn := indexesByID[earlier.ID]; isOwn {
+			continue
+		}
+		if hidden == nil || (hidden.MayBeSeparate && !earlier.MayBeSeparate) {
+			hidden = &client.EqualPayment{Index: own.Index, ID: earlier.ID, Position: earlier.Position, Time: earlier.Time, MayBeSeparate: earlier.MayBeSeparate}
+		}
+	}
+	return hidden
 }
 
 // hasPassedLedgerCheck reports whether the outcome of the unpaid attempt follows execution's check for equal payments.

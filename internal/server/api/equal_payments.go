@@ -135,6 +135,11 @@ func (s *submissionService) describeEqualPayment(payment *duplicatecheck.Payment
 		Time: s.Network.GetSlotTime(payment.Slot), HasOrigin: payment.HasOrigin, RetriedID: payment.RetriedID,
 		HasStatedID: payment.HasStatedID, MayBeSeparate: payment.MayBeSeparate, FilePositions: payment.FilePositions,
 	}
+	for _, earlier := range payment.Earlier {
+		description.Earlier = append(description.Earlier, client.EarlierPayment{
+			ID: earlier.Operation.ID.String(), Position: earlier.Position, Time: s.Network.GetSlotTime(earlier.Slot), MayBeSeparate: earlier.MayBeSeparate,
+		})
+	}
 	if payment.IsReserved {
 		description.Status = client.StatusReserved
 	} else if payment.IsUnpaid {

@@ -35,6 +35,8 @@ type Payment struct {
 	MayBeSeparate bool
 	// FilePositions has the positions of the latest equal entries with the origin of the equal operation, if MayBeSeparate is set.
 	FilePositions []uint64
+	// Earlier has the latest equal payments that precede this one and count too, if HasStatedID is set.
+	Earlier []*Payment
 	// IsUnpaid marks an attempt under another stated ID that refuses nothing, but can show that a file is repeated.
 	IsUnpaid bool
 	// exemptRetryIDs has the retry IDs of the later attempts that passed this payment, if it may be separate.

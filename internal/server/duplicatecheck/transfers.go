@@ -28,7 +28,7 @@ const (
 // maxSeparatePaymentCount bounds the separate payments that a search passes for one with the reference of the transfer.
 const maxSeparatePaymentCount = 256
 
-// maxFilePositionCount bounds the entries that listFilePositions examines.
+// maxFilePositionCount bounds the entries that listFilePositions and listEarlierPayments examine.
 const maxFilePositionCount = 32
 
 // ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent.
@@ -183,7 +183,32 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 	if payment = cmp.Or(payment, s.unpaidAttempt); payment != nil && payment.MayBeSeparate {
 		payment.FilePositions, err = s.listFilePositions(payment)
 	}
+	if payment != nil && !payment.IsUnpaid && err == nil {
+		payment.Earlier, err = s.listEarlierPayments(payment)
+	}
 	return payment, err
+}
+
+// listEarlierPayments returns Payment.Earlier. The plan exempts a row of its own file by its time, which covers those too.
+func (s *transferSearch) listEarlierPayments(latest *Payment) (payments []*Payment, _ error) {
+	examinedCount := 0
+	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys("")...) {
+		if examinedCount++; err != nil || examinedCount > maxFilePositionCount || s.isExempt(entry.Slot) || !s.isWithin(s.getWindow(), entry.Slot) {
+			return payments, err
+		}
+		earlier := s.getOwnTransfer(entry.Operation)
+		if earlier == nil || entry.Position >= latest.Position || !s.isMatch(entry, earlier, "") {
+			continue
+		}
+		payment, err := s.followRetries(entry)
+		if err != nil {
+			return nil, err
+		} else if fingerprint, hasOrigin := earlier.GetFingerprint(); payment != nil && hasOrigin && !s.allowsEqual {
+			payment.MayBeSeparate = !hasSameReference(s.origin, fingerprint.Origin)
+			payments = append(payments, payment)
+		}
+	}
+	return payments, nil
 }
 
 // listFilePositions returns Payment.FilePositions. The position of payment can be that of a retry, or of one of several equal

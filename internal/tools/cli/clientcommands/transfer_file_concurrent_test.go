@@ -108,3 +108,31 @@ func TestCumulativeExportIsRefusedAfterARetryOrEqualRows(t *testing.T) {
 		})
 	}
 }
+
+func TestOwnEqualRowDoesNotHideARowWhoseIDIsReplaced(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		flags         string
+		replacedCount int
+		isRefused     bool
+	}{
+		"one under the reference": {" --reference January", 1, true},
+		"two without a reference": {"", 2, true},
+		"one without a reference": {"", 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startLedger(t, 1).StartFinalizingWithHeartbeat()
+			lines, newLines := strings.SplitAfter(addIDs(formatRows("1", "1", "1")), "\n"), strings.SplitAfter(addIDs(formatRows("1", "1")), "\n")
+			formatCommand := func() string {
+				return "transfer --file " + writeFile(t, "export.csv", []byte(strings.Join(lines, ""))) + test.flags
+			}
+			expectOutput(t, formatCommand(), "final")
+			if copy(lines, newLines[:1+test.replacedCount]); test.isRefused {
+				expectError(t, formatCommand(), "it equals payment")
+			} else {
+				expectOutput(t, formatCommand(), "final")
+			}
+		})
+	}
+}
