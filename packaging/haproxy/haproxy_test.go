@@ -199,6 +199,14 @@ func TestLagMovesNewRequestsAndOnlyAFailureClosesWaitingOnes(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }
 
+func TestRefusedConnectionIsRedispatchedToTheOtherNode(t *testing.T) {
+	primary, _, url := startCleartextNodes(t)
+	primary.Close()
+	for _, method := range []string{http.MethodPost, http.MethodGet} { // Both precede the second failed health check.
+		require.Equal(t, "secondary", fetchText(method, url+"/v1/status"), method)
+	}
+}
+
 func TestCurrentNodeThatCannotPayPrecedesOneThatOnlyRuns(t *testing.T) {
 	primary, secondary, url := startCleartextNodes(t)
 	secondary.isCurrent.Store(true)
