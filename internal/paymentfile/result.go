@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/csv"
 	"io"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -48,6 +49,8 @@ type Result struct {
 	Reason        string    `json:"reason,omitzero"`
 	ReasonDetail  string    `json:"reason_detail,omitzero"`
 	RetryID       string    `json:"retry_id,omitzero"`
+	// IsThrottled is set with StatusUnknown if every submission of this run got 429, so that the run has not stored the payment.
+	IsThrottled bool `json:"-"`
 
 	// storedExpiry is that of the attempt which the node stored for this run.
 	storedExpiry time.Time
@@ -82,7 +85,7 @@ func (r *Result) appendDetail(detail string) {
 
 func (r *Result) setOperation(operation *client.Operation) {
 	r.ID, r.Status, r.Position, r.Time = operation.ID, operation.Status, operation.Position, cmp.Or(operation.DecisionTime, operation.Time)
-	r.Reason, r.ReasonDetail, r.RetryID = operation.Reason, operation.ReasonDetail, operation.RetryID
+	r.Reason, r.ReasonDetail, r.RetryID, r.IsThrottled = operation.Reason, operation.ReasonDetail, operation.RetryID, false
 }
 
 // detectRepeat sets r.IsRepeat if response has the entry of an earlier run, which the node lacked when the plan was built. That entry
@@ -108,6 +111,7 @@ func (r *Result) setResponse(response client.Result) {
 		r.setOperation(&client.Operation{ID: r.ID, Status: StatusRefused, Reason: cmp.Or(problem.Reason, "NARR"), ReasonDetail: problem.Detail})
 		r.mayHaveAttempt, r.refusalCode = problem.Code != client.CodeIDConflict, problem.Code
 	case !isStateKnown:
+		r.IsThrottled = (r.Status == StatusUnsent || r.IsThrottled) && problem != nil && problem.Status == http.StatusTooManyRequests && !problem.IsInDoubt
 		if r.Status = StatusUnknown; problem != nil {
 			r.ReasonDetail = problem.Detail
 		}

@@ -191,7 +191,7 @@ func (s *submissionService) checkMessageResults(results []paymentfile.Result, re
 	for index := range results {
 		switch results[index].Status {
 		case paymentfile.StatusUnsent, paymentfile.StatusUnknown:
-			hasUnsent, hasSent = true, hasSent || results[index].Status == paymentfile.StatusUnknown
+			hasUnsent, hasSent = true, hasSent || (results[index].Status == paymentfile.StatusUnknown && !results[index].IsThrottled)
 		case paymentfile.StatusRefused:
 		default:
 			storedCount, hasSent = storedCount+1, hasSent || !results[index].IsRepeat

@@ -207,6 +207,19 @@ func TestMessageStatusSaysWhetherTheNodeContinues(t *testing.T) {
 	assertEqual(t, "final", http.StatusOK, sendRequest(node, "POST", "/v1/iso20022?wait=final", message).status)
 }
 
+// A client takes a 503 to another node of the member, which does not know the pending equal payment.
+func TestThrottledMessageThatStoredNothingKeepsItsStatus(t *testing.T) {
+	node := apitest.NewMessageLedger(t, 1).Nodes[0]
+	equalTransaction := strings.Replace(apitest.FormatCreditTransfer(1), apitest.FormatUETR(1), apitest.FormatUETR(9), 1)
+	postTransactions := func(transactions ...string) int {
+		return sendRequest(node, "POST", "/v1/iso20022", strings.Replace(apitest.FormatTransferMessage(transactions...), "<MsgId>M1", "<MsgId>M2", 1)).status
+	}
+	assertEqual(t, "first", http.StatusAccepted, sendRequest(node, "POST", "/v1/iso20022", formatTransferMessage(1)).status)
+	assertEqual(t, "nothing stored", http.StatusTooManyRequests, postTransactions(equalTransaction))
+	assertEqual(t, "one stored", http.StatusServiceUnavailable, postTransactions(apitest.FormatCreditTransfer(2), equalTransaction))
+	assertEqual(t, "its repeat", http.StatusTooManyRequests, postTransactions(apitest.FormatCreditTransfer(2), equalTransaction))
+}
+
 func TestStatementMessageHasEveryStep(t *testing.T) {
 	t.Parallel()
 	r := newMessageLedger(t)
