@@ -51,7 +51,7 @@ func (c *Core) acceptBlock(now time.Time, header *protocol.Header) error {
 	}
 	c.config.Blocks.AddRecord(header, block.AppendRecord(nil))
 	c.registerHeader(header)
-	c.chain.addBlock(now, c.network.Timing, block)
+	c.chain.addBlock(now, &c.config, block)
 	c.selector.AddBlock(now, block)
 	c.recordIfContested(now, header, block)
 	c.statistics.AcceptedBlockCount++

@@ -67,7 +67,7 @@ func (s *selectedChain) setAnchor(config *Config, anchor protocol.Anchor, block 
 	}
 }
 
-func (s *selectedChain) addBlock(now time.Time, timing protocol.Timing, block *dag.Block) {
+func (s *selectedChain) addBlock(now time.Time, config *Config, block *dag.Block) {
 	s.acceptedAt[block] = now
 	if s.oldBlocks.admitBlock(block) {
 		s.descendants = append(s.descendants, block)
@@ -78,7 +78,7 @@ func (s *selectedChain) addBlock(now time.Time, timing protocol.Timing, block *d
 		}
 		s.version++
 	} else if block.HasOnChain(s.anchorBlock) {
-		s.recordExcludedBlock(timing, block)
+		s.recordExcludedBlock(config, block)
 	}
 }
 

@@ -61,8 +61,9 @@ func (l *oldBlockLimit) admitBlock(block *dag.Block) bool {
 	return isAdmitted
 }
 
-// recordExcludedBlock lifts the limit if an honest producer extends the chains beyond it, or none extends another chain. Finality could otherwise never pass them.
-func (s *selectedChain) recordExcludedBlock(timing protocol.Timing, block *dag.Block) {
+// recordExcludedBlock lifts the limit if an honest producer extends the chains beyond it, none extends another chain, or signers have
+// failed since the anchor was set. Finality could otherwise never pass them.
+func (s *selectedChain) recordExcludedBlock(config *Config, block *dag.Block) {
 	if s.excludedSlots == nil {
 		s.excludedSlots = map[protocol.MemberIndex]protocol.Slot{}
 	}
@@ -77,7 +78,8 @@ func (s *selectedChain) recordExcludedBlock(timing protocol.Timing, block *dag.B
 			producerCount++
 		}
 	}
-	if producerCount > s.epoch.GetMaxFaultyProducerCount(0) || block.Slot >= admittedSlot+timing.CountSlots(maxExcludedLead.Milliseconds()) {
+	hasLead := block.Slot >= admittedSlot+config.Network.Timing.CountSlots(maxExcludedLead.Milliseconds())
+	if hasLead || producerCount > s.epoch.GetMaxFaultyProducerCount(0) || needsSignerWithoutLimit(config, s.epoch) {
 		s.oldBlocks.remainingBytes[s.anchorBlock] = math.MaxUint64
 		s.descendants, s.contenders = s.listChainDescendants(s.descendants, s.anchorBlock), nil
 		s.version++

@@ -45,3 +45,16 @@ func TestOldBlockLimitIsLiftedOnlyIfTheQuorumNeedsAnEarlierRelease(t *testing.T)
 		require.Equal(t, test.expectedBytes, limit.remainingBytes[anchorBlock], name)
 	}
 }
+
+func TestOldBlockLimitFollowsTheSignersThatFailAfterTheAnchor(t *testing.T) {
+	network, anchorBlock := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), &dag.Block{}
+	peers := mixedReleasePeers{released: []protocol.MemberIndex{1}}
+	config, chain := &Config{Network: network, Peers: peers}, selectedChain{final: anchorBlock}
+	chain.epoch, chain.anchorBlock, chain.oldBlocks = network.GetCurrentEpoch(), anchorBlock, newOldBlockLimit(config, network.GetCurrentEpoch(), anchorBlock)
+	chain.recordExcludedBlock(config, &dag.Block{Producer: 1, Slot: 1})
+	require.EqualValues(t, maxOldBytes, chain.oldBlocks.remainingBytes[anchorBlock])
+	peers.down = []protocol.MemberIndex{2}
+	config.Peers = peers
+	chain.recordExcludedBlock(config, &dag.Block{Producer: 1, Slot: 2})
+	require.Equal(t, uint64(math.MaxUint64), chain.oldBlocks.remainingBytes[anchorBlock])
+}
