@@ -154,6 +154,7 @@ func (c *Consensus) Advance(now time.Time) (Progress, error) {
 	conditions.HasLinkDelay = linkDelay > 0
 	conditions.Schedule.BlockGrowthPercent = c.blockGrowthPercent
 	c.core.SetQueueDelay(conditions.QueueDelay)
+	c.core.SetCPUQueueDelay(c.queueMeter.getDelay(now))
 	r.queueDelay.Store(int64(conditions.QueueDelay))
 	progress := Progress{output.AcceptedBlocks, output.TentativeChain, output.HasTentativeChain, conditions, c.quotaNotices}
 	c.quotaNotices = nil

@@ -15,7 +15,8 @@
 the counters showed one replaced holder, and no delivered block. The outage had put the node into pull mode, in which it subscribes to no blocks. It leaves that mode once at most two certified blocks are missing,
 but the round trips of its requests alone kept more missing. Any outage of 5 s did that to a distant subscriber, also in the simulator.
 A node without a queue in its link or CPU now leaves pull mode after 3 s, and stays with live blocks for 8 s. Its simulated p95 falls from 5 s to 1 s.
+The first form of that rule passed in the simulator, and failed in four of four real runs: the queue delay that it read includes the lateness of blocks, which pull mode itself causes. With the CPU's delay alone, four of four recovered within 20 s.
 
 **Cost.** A path on which TCP delivers nothing for 9 s loses its datagram session too, until the next handshake.
 
-**Test.** `TestDeadConnectionIsReplacedWhileItsDatagramsWork` discards the segments with a socket filter. `TestDistantNodeReturnsToLiveBlocksAfterAShortOutage` has the second cause.
+**Test.** `TestDeadConnectionIsReplacedWhileItsDatagramsWork` discards the segments with a socket filter. `TestDistantNodeReturnsToLiveBlocksAfterAShortOutage` and `TestOnlyAShortageOfCPUTimeKeepsANodeWithoutALinkQueueInPullMode` have the second cause.

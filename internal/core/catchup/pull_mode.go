@@ -26,6 +26,7 @@ type pullMode struct {
 	// hasSlowLink is set for two hold times after linkQueuedAt, because pull mode itself empties the link's queue.
 	hasSlowLink  bool
 	linkQueuedAt time.Time
+	lacksCPU     bool
 	// missingCount is the number of certified blocks above the final one that the node lacks.
 	missingCount int
 	// certifiedAt is when the last certificate of a missing block arrived.
@@ -47,7 +48,7 @@ func (f *Fetcher) updatePullMode(now time.Time) {
 	}
 	isStalled := now.Sub(m.certifiedAt) >= pullModeStallTime
 	hasCaughtUp := m.missingCount <= caughtUpRootCount && !now.Before(m.heldUntil)
-	hasQueue := m.hasSlowLink || f.queueDelay > 0
+	hasQueue := m.hasSlowLink || m.lacksCPU
 	switch {
 	case m.isActive && (hasCaughtUp || isStalled):
 		m.isActive, m.endedAt = false, now
@@ -61,6 +62,9 @@ func (f *Fetcher) updatePullMode(now time.Time) {
 		}
 	}
 }
+
+// SetCPUShortage sets whether messages wait for this node's CPU. SetExcessQueueDelay also covers late blocks, which pull mode itself causes.
+func (f *Fetcher) SetCPUShortage(lacksCPU bool) { f.pullMode.lacksCPU = lacksCPU }
 
 // NeedsBroadcast reports whether the node has any use for live blocks.
 func (f *Fetcher) NeedsBroadcast() bool { return !f.isHistoryOnly && !f.pullMode.isActive }

@@ -110,3 +110,21 @@ func TestRequestsStayUnhedgedAfterASlowLinksQueueHasDrained(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAShortageOfCPUTimeKeepsANodeWithoutALinkQueueInPullMode(t *testing.T) {
+	for _, lacksCPU := range []bool{false, true} {
+		network, chain := protocol.NewNetwork(protocoltest.NewFixture(4, 4, 4).Genesis), newGeneratedChain(1000)
+		host := setHost{newNumberedHash(0): true}
+		fetcher := NewFetcher(Config{Network: network, Peers: host, Host: host})
+		fetcher.SetExcessQueueDelay(300 * time.Millisecond) // Pulled blocks are late, which causes this.
+		fetcher.SetCPUShortage(lacksCPU)
+		for slot := range protocol.Slot(pullModeRootCount + 2 + pullModeTrialTime/network.GetSlotDuration()) {
+			link, _ := chain.ReadChainLink(uint64(1 + slot))
+			fetcher.RequireCertified(network.GetSlotTime(slot), link.Certificate)
+			fetcher.Advance(network.GetSlotTime(slot))
+		}
+		if actual := !fetcher.NeedsBroadcast(); actual != lacksCPU {
+			t.Errorf("lacksCPU = %t: expected pull mode %[1]t, actual %t", lacksCPU, actual)
+		}
+	}
+}

@@ -28,5 +28,10 @@ func (c *Core) SetQueueDelay(delay time.Duration) {
 	c.forkChoice.roundExtension = min(roundExtensionFactor*excessDelay, maxRoundExtension)
 }
 
+// SetCPUQueueDelay sets the part of the delay of SetQueueDelay that no link causes.
+func (c *Core) SetCPUQueueDelay(delay time.Duration) {
+	c.fetcher.SetCPUShortage(delay > overloadQueueDelay)
+}
+
 // SetTransitTime is catchup.Fetcher.SetTransitTime.
 func (c *Core) SetTransitTime(transitTime time.Duration) { c.fetcher.SetTransitTime(transitTime) }
