@@ -30,6 +30,37 @@ func TestTokenFromALongerLedgerUsesUpNoID(t *testing.T) {
 	s.finalizeUntilLookup("200 final", transfer, s.debtor)
 }
 
+// On protocol version 5, an operation also states the credentials of its token's ancestors and of its approver.
+func TestCreatorOrApproverFromALongerLedgerUsesUpNoID(t *testing.T) {
+	t.Parallel()
+	s := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewVersion5Fixture(4, 4, 4)))
+	tokens, scopes := s.debtor.Tokens, []client.Scope{client.ScopeSubmit, client.ScopeApprove, client.ScopeOperate}
+	administrator := must(tokens.CreateToken(tokens.FindToken(s.debtor.Token), client.TokenRequest{Name: "administrator", Scopes: scopes}, nil, 100))
+	descendant := must(tokens.CreateToken(tokens.FindToken(administrator.Secret), client.TokenRequest{Name: "descendant", Scopes: scopes}, nil, 0))
+	s.AdvanceTime(max(0, descendant.CreatedAt.Sub(s.GetTime())) + time.Minute)
+	s.CommitOperations()
+	requireRefusal := func(payer *client.Client, transfer protocol.Operation) {
+		_, err := payer.SubmitTransfer(t.Context(), convertToTransferRequest(transfer), client.Options{})
+		require.True(t, client.HasCode(err, client.CodeUnauthenticated), "actual error: %v", err)
+		require.ErrorContains(t, err, `token "administrator" was created at ledger size 100`)
+		s.requireResponse("202 pending", s.debtor, "/v1/transfers", convertToTransferRequest(transfer))
+	}
+	requireRefusal(connectWithSecret(s.debtor, descendant.Secret), newScenarioTransfer(1, 500))
+
+	clerk := connectWithLimit(t, s.debtor, client.TokenLimit{ApprovalThreshold: "0"})
+	for index, approver := range []client.Token{administrator, descendant} {
+		transfer := newScenarioTransfer(2, uint64(600+index))
+		transfer.ID = uuid.New()
+		assertCode(t, client.CodeApprovalRequired, getError(clerk.SubmitTransfer(t.Context(), convertToTransferRequest(transfer), client.Options{})))
+		for _, approval := range must(s.debtor.Client.ListApprovals(t.Context())) {
+			if approval.Status == client.ApprovalWaiting {
+				must(connectWithSecret(s.debtor, approver.Secret).DecideApproval(t.Context(), approval.ID, client.ApprovalApproved))
+			}
+		}
+		requireRefusal(clerk, transfer)
+	}
+}
+
 // Only the creditor holds the entries that the debtor's node has missed.
 func TestCreditorProvesAnAcceptedTransferInAGap(t *testing.T) {
 	testtier.RequireFull(t)

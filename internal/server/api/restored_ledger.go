@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -8,9 +9,28 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// checkTokenLedger refuses a token that was created on a longer ledger, as before a loss of every disk. Execution would reject
-// its operations, which uses up their IDs. A node that only lags has a checkpoint from before the creation.
+// checkTokenLedger is checkCreationSize for token and, from protocol version 5 on, for the ancestors that its operations state.
 func (s *submissionService) checkTokenLedger(token *tokenstore.Token) error {
+	err := s.checkCreationSize(token)
+	if !token.IsRoot() && s.Store.GetHead().Configuration.IsVersion5() {
+		for _, ancestor := range s.Tokens.ListStatedAncestors(token) {
+			err = cmp.Or(err, s.checkCreationSize(ancestor))
+		}
+	}
+	return err
+}
+
+// checkApproverLedger is checkTokenLedger for the approver of a payment, which only protocol version 5 states.
+func (s *submissionService) checkApproverLedger(approver *tokenstore.Token) error {
+	if !s.Store.GetHead().Configuration.IsVersion5() {
+		return nil
+	}
+	return s.checkTokenLedger(approver)
+}
+
+// checkCreationSize refuses a token that was created on a longer ledger, as before a loss of every disk. Execution would reject
+// an operation with its credential, which uses up the ID. A node that only lags has a checkpoint from before the creation.
+func (s *submissionService) checkCreationSize(token *tokenstore.Token) error {
 	checkpoint, createdAtSize := s.Store.GetHead().Checkpoint, token.GetCredential().LedgerSize
 	age := s.Network.GetSlotTime(checkpoint.Slot).Sub(token.CreatedAt)
 	if checkpoint.LedgerSize >= createdAtSize || age <= 0 {

@@ -107,7 +107,7 @@ func (s *submissionService) beginApprovedSpending(token *tokenstore.Token, payme
 		return nil, err
 	}
 	for _, approver := range spending.ListApprovers() {
-		if err := s.searchRevocation(approver); err != nil {
+		if err := cmp.Or(s.searchRevocation(approver), s.checkApproverLedger(approver)); err != nil {
 			return nil, errors.Join(err, spending.ReleaseHolds())
 		}
 	}

@@ -27,10 +27,14 @@ func (s *Store) listAncestors(token *Token) (ancestors []*Token) {
 	return ancestors
 }
 
-// appendAncestorCredentials appends those of the first protocol.MaxTokenAncestorCount generations. Only earlier releases created more.
-func (s *Store) appendAncestorCredentials(credentials []protocol.Credential, token *Token) []protocol.Credential {
+// ListStatedAncestors returns the ancestors of token in the first protocol.MaxTokenAncestorCount generations. Only earlier releases created more.
+func (s *Store) ListStatedAncestors(token *Token) []*Token {
 	ancestors := s.listAncestors(token)
-	for _, ancestor := range ancestors[max(0, len(ancestors)-protocol.MaxTokenAncestorCount):] {
+	return ancestors[max(0, len(ancestors)-protocol.MaxTokenAncestorCount):]
+}
+
+func (s *Store) appendAncestorCredentials(credentials []protocol.Credential, token *Token) []protocol.Credential {
+	for _, ancestor := range s.ListStatedAncestors(token) {
 		credentials = append(credentials, ancestor.credential)
 	}
 	return credentials
