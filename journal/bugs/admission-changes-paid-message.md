@@ -12,7 +12,7 @@ An attempt from before the admission keeps its creditor, and the search for equa
 A member with a removed one's identifier looks up each stated ID under that member too, and sends nothing if one may be paid.
 
 **Limits.** A new member's node can only find what it holds of its predecessor's entries, and cannot compare rows without an ID, whose memos it cannot read.
-After the admission of *another* branch, the BIC is ambiguous, and the rerun sends nothing and reports `CNOR`.
+After the admission of *another* branch, the BIC is ambiguous, and the rerun sends nothing and reports `CNOR`. The repeat of a return that names a removed debtor by its BIC gets `NOOR` after the takeover, and pays nothing.
 
 **Cost.** One look-up per stated ID at a member with a predecessor, and a second search for each row whose creditor has one.
 
