@@ -97,6 +97,9 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 	otherOffers := offersBySigner{}
 	if !s.isUndecided.Load() {
 		if offers := s.collectOffers(ctx, probeCount); !s.hasUsefulOffer(offers) {
+			if len(offers) > 0 && time.Since(join.advancedAt) < prunedTimeout {
+				return nil
+			}
 			otherOffers = s.requestOffers(ctx, sampleMembers(s.listLiveNonSigners(s.Network.GetPeerEpoch()), probeCount))
 			if len(offers) == 0 { // The signers may have been replaced and stopped, and their successors cannot serve the blocks of that time.
 				s.followEpochs(ctx, otherOffers)
