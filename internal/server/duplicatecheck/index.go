@@ -50,7 +50,7 @@ func (x Index) ListKeys(entry ledger.Entry, isoMemo []byte, mayPredateVersion4 b
 			return nil
 		}
 		var err error
-		if plaintext, err = x.Keyring.Open(transfer); err != nil {
+		if plaintext, err = x.Keyring.Open(transfer); err != nil && !transfer.LacksEnvelope() {
 			return nil // Check.checkMemoKeys covers a missing key.
 		}
 	}
@@ -61,6 +61,9 @@ func (x Index) ListKeys(entry ledger.Entry, isoMemo []byte, mayPredateVersion4 b
 	prefix := statedKeyPrefix
 	if isDerivedOrigin(fingerprint.Origin) || (!hasFingerprint && transfer.ID.Version() == DerivedIDVersion && !content.HasUETR) {
 		prefix = derivedKeyPrefix
+	}
+	if transfer.LacksEnvelope() { // The memo is lost. A search compares the fingerprint, or else only the public fields.
+		return []string{prefix + encodeContent(transfer, unreadableDigest)}
 	}
 	var keys []string
 	for _, digest := range listIndexedDigests(&content, hasFingerprint) {
@@ -84,7 +87,7 @@ func listIndexedDigests(content *paymentcontent.Content, hasFingerprint bool) []
 
 // listSearchedDigests returns the results of listIndexedDigests that a transfer equal to content can have.
 func listSearchedDigests(content *paymentcontent.Content, mayLackFingerprint bool) []protocol.Hash {
-	digests := []protocol.Hash{content.Digest}
+	digests := []protocol.Hash{content.Digest, unreadableDigest}
 	if content.IsMessage && mayLackFingerprint {
 		digests = append(digests, content.IdentifierDigest)
 	}
