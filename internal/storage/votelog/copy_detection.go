@@ -1,7 +1,6 @@
 package votelog
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"os"
@@ -56,16 +55,17 @@ func (l *Log) FlagCopy(contents *Contents, flagRecords [][]byte) (isCopy bool, e
 		return true, l.writePendingIdentity(l.identity.id, l.watermark)
 	case !l.ownsWatermark:
 		return false, nil
-	case isCopy || !l.hasIdentity():
+	case !l.hasIdentity(): // An earlier release has written the log.
+		if err := l.MarkAsLatest(l.watermark); err != nil {
+			return isCopy, err
+		}
+	case isCopy:
 		if err := l.writeOrigin(); err != nil {
 			return isCopy, err
 		}
 	}
-	// An earlier release has written the log, or a crash has interrupted claimWatermark.
-	if !l.hasIdentity() || l.identity.isPending {
-		if err := l.writeIdentity(logIdentity{id: cmp.Or(l.identity.id, generateLogID())}); err != nil {
-			return isCopy, err
-		}
+	if l.identity.isPending { // Also after a crash has interrupted claimWatermark.
+		return isCopy, l.claimWatermark()
 	}
 	l.watermark.advanceTo(l.identity.id, l.last)
 	return isCopy, nil

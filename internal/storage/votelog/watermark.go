@@ -79,7 +79,7 @@ func (w *Watermark) readStored() (storedWatermark, error) {
 }
 
 // decodeFile reads the frames that writeFile writes. An earlier release writes only the first, and can leave the last
-// bytes of a longer one behind it.
+// bytes of a longer one or a second frame behind it. The second frame therefore counts only if it repeats the location.
 func (w *Watermark) decodeFile() (position logPosition, fileID string, _ error) {
 	file, err := w.fs.Open(w.path)
 	if err != nil {
@@ -96,7 +96,12 @@ func (w *Watermark) decodeFile() (position logPosition, fileID string, _ error) 
 		remainder, err = io.ReadAll(io.LimitReader(file, sectorSizeBytes))
 	}
 	if err == nil && len(remainder) >= len(position.logID) {
-		position.logID, err = durablefile.DecodeFrame(bytes.NewReader(remainder), protocol.ReadHash)
+		position.logID, err = durablefile.DecodeFrame(bytes.NewReader(remainder), func(reader *codec.Reader) protocol.Hash {
+			if logID := protocol.ReadHash(reader); recordlog.ReadLocation(reader) == position.location {
+				return logID
+			}
+			return protocol.Hash{}
+		})
 	}
 	if err != nil {
 		return position, "", durablefile.NewPathError("read", w.path, err)
@@ -165,7 +170,7 @@ func (w *Watermark) writeFile(path string, isDurable bool) error {
 	latest := w.latest.Load()
 	payload := codec.AppendBytes(latest.location.AppendTo(latest.genesisHash.AppendTo(nil)), []byte(durablefile.GetFileID(path)))
 	var frames bytes.Buffer
-	if err = errors.Join(durablefile.WriteFrame(&frames, payload), durablefile.WriteFrame(&frames, latest.logID[:])); err == nil {
+	if err = errors.Join(durablefile.WriteFrame(&frames, payload), durablefile.WriteFrame(&frames, latest.location.AppendTo(latest.logID.AppendTo(nil)))); err == nil {
 		_, err = file.WriteAt(frames.Bytes(), 0)
 	}
 	if err == nil && isDurable {

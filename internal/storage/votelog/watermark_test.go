@@ -56,7 +56,7 @@ func TestWatermarkStartsWithTheFrameOfRelease4(t *testing.T) {
 
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	const idFrameSizeBytes, leftoverSizeBytes = 44, 3
+	const idFrameSizeBytes, leftoverSizeBytes = 47, 3
 	for name, test := range map[string]struct {
 		data     []byte
 		expected storedWatermark
