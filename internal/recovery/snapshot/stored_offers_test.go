@@ -91,7 +91,12 @@ func TestRecentEpochsFileAndAQuorumsOffersReplaceALostQuorum(t *testing.T) {
 			pruneToOldestSnapshot(t, signer)
 		}
 		for _, lost := range signers[2:] {
-			cluster.rewriters.Store(lost.Self, func(protocol.Message) protocol.Message { return &Offer{Epoch: 100} })
+			cluster.rewriters.Store(lost.Self, func(message protocol.Message) protocol.Message {
+				if _, isOffer := message.(*Offer); isOffer {
+					return &Offer{Epoch: 100} // It confirms nothing, without the timeout of a silent signer.
+				}
+				return message
+			})
 		}
 		if areKeysDestroyed {
 			for _, signer := range signers[:2] {
