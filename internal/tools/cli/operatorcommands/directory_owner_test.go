@@ -18,7 +18,7 @@ func TestOverrideByRootCreatesFilesOfTheNodesUser(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the test needs root")
 	}
-	directory, err := os.MkdirTemp("", "override") // The node's user cannot enter the parent of t.TempDir.
+	directory, err := os.MkdirTemp("/tmp", "override") // The node's user may be unable to enter TMPDIR.
 	require.NoError(t, err)
 	defer os.RemoveAll(directory)
 	configPath := filepath.Join(directory, config.FileName)
