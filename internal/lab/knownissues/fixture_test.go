@@ -19,8 +19,6 @@ import (
 // uncoveredAmount exceeds every opening balance.
 const uncoveredAmount = 1 << 40
 
-var untilTerminal = client.Options{Wait: true}
-
 // requireValue panics if a step of a test's set-up has failed.
 func requireValue[T any](value T, err error) T {
 	if err != nil {
