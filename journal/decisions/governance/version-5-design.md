@@ -28,3 +28,16 @@ The model test runs its old seeds unchanged, and each again on version 5.
 
 `TestNetworkOfRelease040UpgradesAndActivatesVersion5UnderLoad` upgrades real nodes of 0.4.0 on a ledger that is older than its duplicate window. One outbox that 0.4.0 wrote holds an operation of each kind across the activation, one node stays on 0.4.0 and exits,
 and that release's command and signing client pay throughout.
+
+The second pass on version 4 showed at once that five tests of revocations no longer pass there. They now name version 5, since on version 4 such a revocation gets 503 while the member's other node does not respond.
+
+These ran once each, on a shared machine at load averages of 40 to 90:
+
+| Check | Result |
+|---|---|
+| `check-promises`, `mixed-faults-activation-5`, 7 members at 300 per second | Every exercised promise held in 315,773 responses. |
+| The recorded check on version 5: by default, and with a short window and every governance change | No violation, after the checker learned that an acceptance can get `DS02`, and that an earlier `settle_by` is a conflict. Every planted violation was found. |
+| The same across the activation, with a window of two lifetimes and every governance change | The same. |
+| Random blocks of a faulty producer, with attestations, two seeds | No node exited, and the ledgers were equal. |
+
+In one earlier run on version 5, the planted violation of `equal-payments-pay-once` was not detected. That was not traced, and did not recur in four further runs.

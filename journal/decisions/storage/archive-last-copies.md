@@ -93,6 +93,7 @@ That has two costs, both only on an upgraded ledger. A wiped node without a back
 
 If the history is lost for good, no node can tell such an ID from a new one, and the member could never pay again. So `history.accept_unverifiable_ids`, with which such a member already runs release 0.3.0, stays. It now admits only dated IDs,
 and only the member's own. `restore --fill-gaps` with a backup of release 0.3.0 closed the gap in every run, and each repeat then got its first outcome. A refused file now also says that the backfill is stalled.
+[A suffix in the ID](../../bugs/unverifiable-id-pays-twice.md) has since replaced that setting.
 
 In an independent run on an upgraded ledger, a wiped node refused three old IDs, one of them dated ahead, and paid again by itself after its backfill. On a ledger that began on version 4, a wiped node paid a new dated ID during its backfill.
 A node of release 0.3.0 that relied on the setting could not pay between its upgrade and the activation, which neither the changelog nor the upgrade guide had said.
