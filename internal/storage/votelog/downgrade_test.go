@@ -72,3 +72,12 @@ func TestLogStaysLatestAfterAFailedFirstStartOfThisRelease(t *testing.T) {
 	require.True(t, host.startSigner("votes", false))
 	require.True(t, host.startSigner("votes", true))
 }
+
+func TestLogOfThisReleasesInitStaysLatestAfterVotesOfRelease4(t *testing.T) {
+	host := signerHost{t, t.TempDir()}
+	log, _, err := Open(vfs.Default, host.getPath("votes"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(log.Write([][]byte{{0}}, true), log.MarkAsLatest(nil), log.Close()))
+	host.writeRelease4Vote("votes")
+	require.True(t, host.startSigner("votes", true))
+}

@@ -93,8 +93,8 @@ func (l *Log) compareWithWatermark(contents Contents) error {
 	case !stored.isForThisLedger: // Only the releases that wrote an origin file kept a watermark.
 		l.isUnconfirmed = l.isUnconfirmed || (hasOriginFile(l.fs, l.directory) && l.containsVote(contents.Records))
 		l.mayPrecedeFirstVote = !l.containsVote(contents.Records)
-	// A watermark without an ID is of an earlier release, which has voted with another log if this one has an ID. A copy may only be old.
-	case stored.logID != l.identity.id && (stored.logID != protocol.Hash{} || !stored.isUnreliable):
+	// A watermark without an ID is of an earlier release, which cannot have used a log that has voted under its ID. A copy may only be old.
+	case stored.logID != l.identity.id && (stored.logID != protocol.Hash{} || (!stored.isUnreliable && !l.identity.isPending)):
 		return fmt.Errorf("%w: the vote log is outdated: %s shows that another log has voted since", recordlog.ErrCorrupt, l.watermark.path)
 	case l.last.Compare(stored.location) < 0:
 		return fmt.Errorf("%w: the vote log is an old copy: it ends at %+v, but %s shows that it had reached %+v", recordlog.ErrCorrupt, l.last, l.watermark.path, stored.location)
