@@ -184,6 +184,39 @@ func (b *Block) CopyWithEnvelopesOf(member MemberIndex, findOperation func(Opera
 	return completed
 }
 
+// MergeEnvelopes returns a copy of b that also has the envelopes of other, which must have the same header. It returns b if other adds none.
+func (b *Block) MergeEnvelopes(other *Block) *Block {
+	if slices.EqualFunc(b.Batches, other.Batches, (*Batch).hasEnvelopesIn) {
+		return b
+	}
+	merged, err := DecodeFilteredBody(b.Header, b.getFilteredBody())
+	if err != nil {
+		return b
+	}
+	merged.filteredBody = nil
+	for batchIndex, batch := range merged.Batches {
+		if err := batch.attachEnvelopes(func(index int) []byte {
+			if source := &other.Batches[batchIndex].Operations[index]; batch.Operations[index].LacksEnvelope() && !source.LacksEnvelope() {
+				return source.Memo
+			}
+			return nil
+		}); err != nil {
+			return b
+		}
+	}
+	return merged
+}
+
+// hasEnvelopesIn reports whether b has every envelope that other, which has the same core, has.
+func (b *Batch) hasEnvelopesIn(other *Batch) bool {
+	for index := range b.Operations {
+		if b.Operations[index].LacksEnvelope() && !other.Operations[index].LacksEnvelope() {
+			return false
+		}
+	}
+	return true
+}
+
 // GetHeldSizeBytes returns the size of the encodings that b holds in memory. It is BodySizeBytes for a block that was decoded whole.
 func (b *Block) GetHeldSizeBytes() int {
 	sizeBytes := int(b.BodySizeBytes) + len(b.filteredBody)

@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,7 +28,7 @@ type envelopeSearch struct {
 	blockHash protocol.Hash
 	pollAt    time.Time
 	hasPolled bool
-	// partialBlock is the response with the most envelopes, or nil.
+	// partialBlock has the envelopes of all responses, or is nil.
 	partialBlock *protocol.Block
 	// lackingSigners have responded without the envelopes.
 	lackingSigners []protocol.MemberIndex
@@ -39,6 +41,10 @@ type lostEnvelopes struct {
 	// lastSlot is that of the last block that a completed search covers.
 	lastSlot     protocol.Slot
 	isOverridden bool
+	// queries has the blocks through lastSlot that a peer has sent partially.
+	queries map[protocol.Hash]*counterpartyQuery
+	// silentPeers have not responded to one of those, and are not awaited again before the next search.
+	silentPeers []protocol.MemberIndex
 }
 
 // SetOverridden states whether the operator has overridden this signer's recovery, and it has not resumed. The other signers may then
@@ -62,19 +68,17 @@ func (f *Fetcher) handleUnavailable(now time.Time, from protocol.MemberIndex, ha
 	if lost := &f.history.lost; lost.isOverridden && lost.search.hasPolled && hash == lost.search.blockHash {
 		f.addLackingSigner(from)
 	}
+	f.advanceQuery(now, from, hash)
 }
 
 func (f *Fetcher) handlePartialBlock(now time.Time, from protocol.MemberIndex, block *protocol.Block) {
 	lost := &f.history.lost
 	if block.Slot <= lost.lastSlot && f.history.isQueued[block.Hash] {
-		f.handleCertifiedBlock(now, from, block)
-		return
+		f.queryCounterparties(now, from, block)
 	}
 	f.handleUnavailable(now, from, block.Hash)
 	if search := &lost.search; block.Hash == search.blockHash {
-		if search.partialBlock == nil || block.GetHeldSizeBytes() > search.partialBlock.GetHeldSizeBytes() {
-			search.partialBlock = block
-		}
+		search.partialBlock = cmp.Or(search.partialBlock, block).MergeEnvelopes(block)
 		f.addLackingSigner(from)
 	}
 }
@@ -82,6 +86,7 @@ func (f *Fetcher) handlePartialBlock(now time.Time, from protocol.MemberIndex, b
 // searchEnvelopes polls every connected peer for the first missing block, if one has sent it partially. It returns when to call it again.
 func (f *Fetcher) searchEnvelopes(now time.Time) time.Time {
 	lost, search, epoch := &f.history.lost, &f.history.lost.search, f.Network.GetCurrentEpoch()
+	maps.DeleteFunc(lost.queries, func(hash protocol.Hash, _ *counterpartyQuery) bool { return f.pending[hash] == nil || f.pending[hash].hasBody })
 	if f.history.admittedCount == 0 {
 		return now.Add(maxRetryDelay)
 	} else if now.Before(lost.checkAt) {
@@ -99,6 +104,7 @@ func (f *Fetcher) searchEnvelopes(now time.Time) time.Time {
 		return lost.checkAt
 	}
 	if search.hasPolled && len(search.lackingSigners) >= epoch.Quorum {
+		lost.queries, lost.silentPeers = map[protocol.Hash]*counterpartyQuery{}, nil
 		lost.lastSlot = search.partialBlock.Slot + f.Network.Timing.CountSlots(lostEnvelopeSpan.Milliseconds())
 		f.handleCertifiedBlock(now, supplier, search.partialBlock)
 		return lost.checkAt
