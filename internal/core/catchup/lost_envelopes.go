@@ -86,7 +86,9 @@ func (f *Fetcher) handlePartialBlock(now time.Time, from protocol.MemberIndex, b
 // searchEnvelopes polls every connected peer for the first missing block, if one has sent it partially. It returns when to call it again.
 func (f *Fetcher) searchEnvelopes(now time.Time) time.Time {
 	lost, search, epoch := &f.history.lost, &f.history.lost.search, f.Network.GetCurrentEpoch()
-	maps.DeleteFunc(lost.queries, func(hash protocol.Hash, _ *counterpartyQuery) bool { return f.pending[hash] == nil || f.pending[hash].hasBody })
+	maps.DeleteFunc(lost.queries, func(hash protocol.Hash, _ *counterpartyQuery) bool {
+		return f.pending[hash] == nil || f.pending[hash].hasBody
+	})
 	if f.history.admittedCount == 0 {
 		return now.Add(maxRetryDelay)
 	} else if now.Before(lost.checkAt) {
