@@ -32,15 +32,30 @@ func (m *Machine) cancelCutOffRecords() {
 	if m.getCutoffMs() == 0 || m.config.PaymentSigner == nil || m.restored.isHeld() {
 		return
 	}
-	var cutOff []*record
+	m.cancelRecords(m.listUnpassedRecords(m.isCutOff))
+	for _, pending := range m.listUnpassedRecords(m.isOutdatedCancellation) {
+		m.effects.Items = append(m.effects.Items, Item{operation: pending.operation})
+	}
+}
+
+// listUnpassedRecords returns the records that can still execute and for which isSelected holds.
+func (m *Machine) listUnpassedRecords(isSelected func(*record) bool) (records []*record) {
 	for _, pending := range m.table.records {
-		if m.isCutOff(pending) && !m.isPassed(pending.operation) {
-			cutOff = append(cutOff, pending)
+		if isSelected(pending) && !m.isPassed(pending.operation) {
+			records = append(records, pending)
 		}
 	}
 	// The order of the effects must not depend on that of the map.
-	slices.SortFunc(cutOff, func(a, b *record) int { return bytes.Compare(a.operation.ID[:], b.operation.ID[:]) })
-	m.cancelRecords(cutOff)
+	slices.SortFunc(records, func(a, b *record) int { return bytes.Compare(a.operation.ID[:], b.operation.ID[:]) })
+	return records
+}
+
+// isOutdatedCancellation reports whether pending is a cancellation of the node's member under an administration key, whose authority
+// a new payment key has ended. The node then signs it itself.
+func (m *Machine) isOutdatedCancellation(pending *record) bool {
+	configuration, self := m.final.Configuration, m.config.Self
+	return pending.batch != nil && pending.operation.Kind == protocol.KindCancellation && pending.operation.Member == self &&
+		configuration.GetMemberKeys(self).Payment != protocol.PublicKey{} && !slices.Contains(m.config.Network.ListPaymentKeys(configuration, self), pending.batch.Key)
 }
 
 // cancelRecords replaces the attempt of each of records by its cancellation.

@@ -13,25 +13,20 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
-func TestOverloadRefusesNoCancellationOfAPendingIDByTheAdministrationKey(t *testing.T) {
+// The administration key loses its authority for cancellations when the member sets a new payment key.
+func TestNewPaymentKeySignsAPendingCancellationOfTheAdministrationKey(t *testing.T) {
 	t.Parallel()
-	ledger, ctx, transfer := apitest.NewLedgerFrom(t, 1, protocoltest.NewVersion5Fixture(4, 4, 4)), t.Context(), newTransfer("1")
-	node := ledger.Nodes[0]
-	must(node.Client.SubmitTransfer(ctx, transfer, client.Options{}))
-	ledger.DelayBatches(1)
-	ledger.CommitOperations(governance.Action{Type: governance.ActionRevokePaymentKey}.BuildOperation(0, uuid.New(), 0))
-	submitBatch := func(batch *protocol.Batch) error {
-		return getFirstError(connectWithSecret(node, node.Token).SubmitBatch(ctx, client.SignedBatch{Encoded: batch.Encoded}, client.Options{}))
-	}
-	var err error
-	for number := uint64(1); err == nil; number++ {
-		ledger.ExhaustByteQuota(node)
-		err = submitBatch(ledger.SignBatch(protocoltest.NewTransfer(number, 1, 2, 1, 0)))
-	}
-	assertCode(t, client.CodeOverloaded, err)
-
-	template := ledger.SignBatch(protocoltest.NewTransfer(0, 1, 2, 1, 0))
-	cancellation := protocol.NewCancellation(protocol.OperationKey{ID: uuid.MustParse(transfer.ID)}, template.Operations[0].ExpiresAtMs)
-	batch := must(protocol.SignBatch(ledger.GetNetwork().GenesisHash, protocoltest.GetSigner(0, "administration"), template.Reference, []protocol.Operation{*cancellation}))
-	require.NoError(t, submitBatch(batch))
+	ledger, transfer := apitest.NewLedgerFrom(t, 2, protocoltest.NewVersion5Fixture(5, 5, 5)), newTransfer("1")
+	f := cutoffFixture{ledger, t, ledger.AddRestartableNode()}
+	must(f.node.Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
+	f.DelayBatches(1)
+	f.commitAction(governance.Action{Type: governance.ActionRevokePaymentKey}, 0)
+	unsigned := f.SignBatch(*protocol.NewCancellation(protocol.OperationKey{ID: uuid.MustParse(transfer.ID)}, 0))
+	batch := must(protocol.SignBatch(f.GetNetwork().GenesisHash, protocoltest.GetSigner(0, "administration"), unsigned.Reference, unsigned.Operations))
+	require.Nil(t, must(f.node.Client.SubmitBatch(t.Context(), client.SignedBatch{Encoded: batch.Encoded}, client.Options{}))[0].Error)
+	f.DelayBatches(1)
+	f.StopNode(f.node) // The router loses the cancellation that the node derived at the cutoff.
+	f.rotatePaymentKey()
+	f.StartAfterCatchUp(f.node)
+	require.Equal(t, "rejected DS02", finalizeTransfer(t, f.Ledger, f.node, transfer.ID))
 }
