@@ -78,6 +78,16 @@ Two more apply at all times. Coordinating signers treat twice as many blocks as 
 
 ## What is left
 
+The three scenarios of the first test, with six seeds that no tuning used:
+
+| Scenario | Worst 10 s, before | After | Settled, before | After |
+|---|---|---|---|---|
+| A crashed third | 9.0 to 11.8 | 7.9 to 11.7 | 8.2 to 9.9 | 6.7 to 7.8 |
+| `evasive-flip` | 8.3 to 12.6 | 8.2 to 14.2 | 7.5 to 12.5 | 7.2 to 10.9 |
+| `unreported-large` | 10.4 to 18.4 | 8.6 to 12.1 | 8.0 to 17.0 | 6.4 to 8.4 |
+
+The mean fell from 11.1 to 9.9 s, but 3 of 18 runs exceed 12 s on both sides. Runs on real packets gave no verdict: at a load average of 110 to 190 on 32 cores, this build and release 0.4.0 both missed 12 s, mostly before the fault.
+
 Beside liars, TCP with loss still exceeds 12 s, mostly in the first 10 s of an attack, before the liars are demoted. So the attacks of the three tests of packet loss still run only on datagrams.
 Even with the liars demoted in advance, those runs took 7 to 11 s. A real fix probably needs redundancy on TCP itself, such as copies of votes and shards on several connections.
 

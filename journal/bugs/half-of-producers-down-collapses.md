@@ -12,7 +12,7 @@
 
 **Fix.**
 
-1. From version 5 on, a majority of the producers with a block in the window suffices, if it is over a third of all. The simulated p99 is then 2.8 s, without refusals.
+1. From version 5 on, a majority of the producers with a block in the window suffices, if it is over a third of all. The simulated p99 is then 2.8 s, without refusals, and the reproducer's real nodes take 2.3 s.
 2. [A node refuses while its own backlog needs over 6 s](resends-collapse-full-uplink.md). Version 4 thus carries about half of this load, with a p99 of 9.0 s.
 3. The notices of most connected producers suffice, if those are more than can be faulty. The same transfers then wait at most 10 s, and the rest are refused.
 

@@ -60,6 +60,16 @@ Means are over five attacks and four seeds at 34 signers, starting from 11.6 s.
   With both changed, its simulated cases took 9.4 and 6.7 s (5% loss on TCP; 12.7 and 16.7 before, 6.2 and 6.5 in 0.4.0), but `unmerged-batches` and `hidden-branch` took 12 to 14 s. The figures for 100 signers and for real packets precede this change.
 - Counting the signers of notarizations as voters: 13.0 against 8.3 on another set, since the liars complete notarizations.
 
+## A second attempt
+
+About 1,000 simulated attacks from 5 of 8 producers each drew random values for some twenty rules. [blocked-udp-with-loss](blocked-udp-with-loss.md#timeouts-for-slow-blocks) has the method.
+An agreement timeout of 6Δ gained 9 to 15%, and now applies in such layouts. Repairs at 0.6 of the median delay gained 12%, but cost TCP 6%, and were dropped.
+Demoting every producer whose blocks never arrive, and listing the blocks of demoted voters, gained nothing.
+
+No combination closed the bug. `false-region-voting-large` exceeded 12 s in 9 of 10 of those runs, with a mean of about 20 s and up to 41 s. Its liars censor, so three honest producers carry the whole load,
+and one of those gets demoted. `hidden-branch` exceeded 12 s in about a sixth of the runs, although the seeds of its test pass. So the guarantees exclude this layout, and equal sets are the default of the ceremony and of `devnet`.
+With equal sets of 22, ten of the slowest attacks took at most 7.1 s on `harsh` with 5% loss, in two new seeds each.
+
 ## What is left
 
 - **Liars that vote are not stopped.** `false-region-voting-large` takes 17.2 s at 100 signers, and 12 to 19 s at 22 signers with 5% loss. The liars deny every block, so a citation needs every honest signer, while one region lacks their large blocks.
@@ -74,7 +84,4 @@ Means are over five attacks and four seeds at 34 signers, starting from 11.6 s.
 
 **Tests.** `TestLyingSignersThatAreMostProducersKeepThePromisedLatency`, `TestAbsentSignersGetNoFirstRequestForAnOldBlock`, and `faulty_majority_test.go` in `forkchoice` and `submission`.
 
-## Rule for version 5
-
-None. A lying majority can still raise the block limit to 8 MiB (`lying-producers-raise-block-limit`). With a third of the producers honest, any threshold that the liars cannot reach is one that they can block,
-as the failed cap above shows. Only a threshold on the signers, or equal sets of signers and producers, avoids both.
+Version 5 has [no rule against a raised block limit](lying-producers-raise-block-limit.md).

@@ -8,3 +8,6 @@ Beside a lying third, nodes were ready only [18 to 21 s after a split](../review
 and within 5 s on `lan`. A split does not show the bug in the simulator, where nodes need no new connections: finality resumed after 0.9 s.
 
 **Since then,** [history travels as datagrams](resumption-waits-for-tcp.md), and finality resumed 7.1 s after a split on real packets. The simulated restart still takes 10.5 s in its first seed. The case with a lying third was not run again.
+
+With the [timeouts for slow blocks](blocked-udp-with-loss.md#timeouts-for-slow-blocks), that seed takes 8.9 s. In a trace, the three signers need 5.6 s to fetch the 30 s that they lack, and the quorum's first checkpoint follows 2.5 s later.
+Reaching 5 s would need a catch-up with fewer round trips, which was not tried.
