@@ -9,6 +9,6 @@ The client took that to the secondary, which did not know the pending payment.
 
 **Fix.** A row that got only 429 does not count as sent.
 
-**Open.** A request that stores one transaction and holds back a later one still gets 503, so that its client knows of the doubt. The later one can then be rejected at the other node, and needs a retry.
+**Open.** A request that has stored a transaction still gets 503, so that its client knows of the doubt. A held row [causes that](held-file-lets-export-pay-first-row.md) only beyond the first 256 rows. It can then be rejected at the other node, and needs a retry.
 
 **Test.** `TestThrottledMessageThatStoredNothingKeepsItsStatus`. The tester's script passes.

@@ -63,9 +63,38 @@ func (t *recordTable) checkEqualRows(operation *protocol.Operation) error {
 	if !isStated || fingerprint.AllowsEqual {
 		return nil
 	}
-	hasOtherOrigin := slices.ContainsFunc(t.statedRows[fingerprint.Digest], func(row originCount) bool { return row.origin != fingerprint.Origin })
-	if hasOtherOrigin || t.final.Records.HasPaymentOfOtherOrigin(operation.Member, fingerprint) {
+	if t.hasPendingEqualRow(fingerprint) || t.final.Records.HasPaymentOfOtherOrigin(operation.Member, fingerprint) {
 		return equalRowError{}
 	}
 	return nil
+}
+
+func (t *recordTable) hasPendingEqualRow(fingerprint protocol.Fingerprint) bool {
+	return slices.ContainsFunc(t.statedRows[fingerprint.Digest], func(row originCount) bool { return row.origin != fingerprint.Origin })
+}
+
+// postponeHeldFiles postpones s from the first row of each file that has a prepared row which must wait for an equal one. A row
+// that was paid ahead of its file would pass as a separate payment in a concurrent export of that file.
+func (t *recordTable) postponeHeldFiles(s *Submission) {
+	if len(t.statedRows) == 0 {
+		return
+	}
+	firstIndexes := map[protocol.Origin]int{}
+	for index, result := range s.Results[:s.preparedCount] {
+		if result.Err != nil {
+			continue
+		}
+		fingerprint, isStated := getStatedFingerprint(result.Operation)
+		if !isStated || fingerprint.Origin == (protocol.Origin{}) {
+			continue
+		}
+		firstIndex, isListed := firstIndexes[fingerprint.Origin]
+		if !isListed {
+			firstIndex, firstIndexes[fingerprint.Origin] = index, index
+		}
+		isHeld := !fingerprint.AllowsEqual && t.hasPendingEqualRow(fingerprint) && t.records[result.Operation.GetKey()] == nil
+		if isHeld && (s.Postponement.Err == nil || firstIndex < s.Postponement.Index) {
+			s.Postponement = Postponement{Index: firstIndex, Err: equalRowError{}}
+		}
+	}
 }

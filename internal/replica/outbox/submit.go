@@ -129,6 +129,9 @@ func (s *Submission) selectMemoForm(operation protocol.Operation) protocol.Opera
 // AdmitRows stores or refuses the prepared operations of s.
 func (m *Machine) AdmitRows(s *Submission) {
 	start := s.admittedCount
+	if start == 0 && s.request != nil {
+		m.table.postponeHeldFiles(s)
+	}
 	for ; s.admittedCount < s.preparedCount; s.admittedCount++ {
 		result := &s.Results[s.admittedCount]
 		if s.admittedCount == s.Postponement.Index {

@@ -108,14 +108,13 @@ func (s *submissionService) submitBulk(request *http.Request, bulk *bulkRequest)
 }
 
 // findPostponement returns the first item error that isRetryable, or is a separablePaymentError. The repeat of the request could otherwise find that
-// item's funds spent by a later one.
+// item's funds spent by a later one. A separablePaymentError postpones the earlier items too, since it can show that they repeat a file.
 func (b *bulkRequest) findPostponement(isRetryable func(error) bool) (postponement outbox.Postponement) {
 	for _, err := range b.itemErrors {
 		if err == nil {
 			postponement.Index++
 		} else if errors.As(err, new(separablePaymentError)) {
-			postponement.Err = newEqualPaymentProblem("the transfer must follow one that was refused: %v", err)
-			break
+			return outbox.Postponement{Err: newEqualPaymentProblem("another row of the transfer's file was refused: %v", err)}
 		} else if isRetryable(err) {
 			postponement.Err = err
 			break

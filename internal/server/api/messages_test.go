@@ -216,8 +216,12 @@ func TestThrottledMessageThatStoredNothingKeepsItsStatus(t *testing.T) {
 	}
 	assertEqual(t, "first", http.StatusAccepted, sendRequest(node, "POST", "/v1/iso20022", formatTransferMessage(1)).status)
 	assertEqual(t, "nothing stored", http.StatusTooManyRequests, postTransactions(equalTransaction))
-	assertEqual(t, "one stored", http.StatusServiceUnavailable, postTransactions(apitest.FormatCreditTransfer(2), equalTransaction))
-	assertEqual(t, "its repeat", http.StatusTooManyRequests, postTransactions(apitest.FormatCreditTransfer(2), equalTransaction))
+	transactions := []string{apitest.FormatCreditTransfer(2), equalTransaction}
+	assertEqual(t, "second row", http.StatusTooManyRequests, postTransactions(transactions...))
+	// A concurrent export could not tell a first row that is paid alone from a separate payment.
+	assertEqual(t, "first row", http.StatusNotFound, sendRequest(node, "GET", "/v1/transfers/member-000/"+apitest.FormatUETR(2), "").status)
+	assertEqual(t, "first row alone", http.StatusAccepted, postTransactions(transactions[0]))
+	assertEqual(t, "after a repeat", http.StatusTooManyRequests, postTransactions(transactions...))
 }
 
 func TestStatementMessageHasEveryStep(t *testing.T) {

@@ -33,6 +33,14 @@ func TestFileWaitsForTheEqualRowOfAPendingFileAndIsCheckedAgain(t *testing.T) {
 	}
 }
 
+func TestExportStoresNoRowBeforeOneThatItsFirstFileHasPaidSinceTheCheck(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	runFile(t, newExportCommand(t, "1 2 3 4 5 6")+" --no-wait")
+	require.Equal(t, "unsent refused/AM05 refused/AM05 unsent", formatStatuses(runDuringStall(t, ledger, newExportCommand(t, "10 1 2 11"))))
+	expectOutput(t, "account usd", "Balance: 999979.00 USD")
+}
+
 // The proxy hides the field by which the command tells a later node from one of release 0.4.0.
 func TestNodeOfRelease040GetsNoOriginForStatedIDs(t *testing.T) {
 	t.Parallel()
