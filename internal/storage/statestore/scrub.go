@@ -12,7 +12,7 @@ func (s *finalState) ScrubFiles(yield func(sizeBytes int) error) error {
 	if err := s.history.ScrubLog(yield); err != nil {
 		return err
 	}
-	for key := []byte{}; key != nil && s.GetCoverage().BaseHeight > 0; {
+	for key := []byte{0}; key != nil && s.GetCoverage().BaseHeight > 0; { // Under the race detector, Pebble panics at an empty key.
 		var sizeBytes int
 		err := s.archive.useDatabase(func(database *pebbledb.DB) (err error) {
 			key, sizeBytes, err = scrubKeys(database, key)
