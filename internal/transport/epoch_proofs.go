@@ -19,6 +19,9 @@ import (
 // maxProofSizeBytes covers four configurations of 400 members with their certificates.
 const maxProofSizeBytes = 4 << 20
 
+// maxIncompleteProofBytes bounds the frames of all sessions. The oldest session is evicted, so that an idle one blocks no other.
+const maxIncompleteProofBytes = 4 * maxProofSizeBytes
+
 // ProofReceiver is the server's side of a proof session.
 type ProofReceiver interface {
 	// GetProvenEpochCount returns false unless the node accepts a session now.
@@ -46,14 +49,13 @@ func (t *Transport) offerProofSession(tlsConfig *tls.Config) {
 	}
 }
 
-// receiveProof serves a proof session, unless another is open.
+// receiveProof serves a proof session.
 func (t *Transport) receiveProof(session *tls.Conn) error {
 	defer session.Close()
 	count, isAccepted := t.config.ProofReceiver.GetProvenEpochCount()
-	if !isAccepted || !t.proofMutex.TryLock() {
+	if !isAccepted {
 		return fmt.Errorf("%w: this node accepts no proof of epochs now", errUnauthorized)
 	}
-	defer t.proofMutex.Unlock()
 	if err := binary.Write(session, binary.BigEndian, count); err != nil {
 		return err
 	}
@@ -66,6 +68,11 @@ func (t *Transport) receiveProof(session *tls.Conn) error {
 	messageType, sizeBytes := decodeFrameHeader(header)
 	if sizeBytes > maxProofSizeBytes {
 		return fmt.Errorf("proof of epochs: size %d exceeds the maximum %d", sizeBytes, maxProofSizeBytes)
+	}
+	own := &reservation{source: session.NetConn()}
+	defer t.proofBudget.resizeReservation(own, 0)
+	for _, evicted := range t.proofBudget.resizeReservation(own, int(sizeBytes)) {
+		evicted.Close()
 	}
 	payload := make([]byte, sizeBytes)
 	if _, err := io.ReadFull(session, payload); err != nil {

@@ -104,7 +104,7 @@ type Transport struct {
 	queuedBytes     atomic.Int64  // The sum over all links.
 	receiveBudget   receiveBudget
 	handoffPermits  framePermits
-	proofMutex      sync.Mutex // Held during an inbound proof session.
+	proofBudget     receiveBudget
 	pacer           *uplink.Pacer
 	deliveries      deliverySampler
 }
@@ -142,6 +142,7 @@ func Listen(config Config) (*Transport, error) {
 		capabilities: protocol.NewCapabilities(cmp.Or(config.ProtocolVersion, protocol.LatestVersion), config.OptionalMessageTypes...),
 		resolver:     resolver, startTime: time.Now(), incarnation: rand.Uint64(),
 		receiveBudget: receiveBudget{limitBytes: maxIncompleteFrameBytes}, handoffPermits: newFramePermits(), pacer: uplink.NewPacer(time.Now()),
+		proofBudget: receiveBudget{limitBytes: maxIncompleteProofBytes},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{})

@@ -13,7 +13,7 @@ Only a signer that is `syncing`, and reaches a quorum of the signers that it kno
 
 **Rejected.** A runbook step that exchanges epochs files: omitting it would still fork the ledger. Blocking the override while an unknown key responds at a member's address: every member that has lost its keys would block it.
 
-**Cost.** One more application protocol, which release 0.4.0 refuses. One session of at most 4 MiB is open at a time.
+**Cost.** One more application protocol, which release 0.4.0 refuses. A session has at most 4 MiB, and [blocks no other](idle-session-hides-newest-backup.md).
 
 **Left.** The signers must have been running beside that node before their override, as the runbook says, because the override waits only seconds.
 

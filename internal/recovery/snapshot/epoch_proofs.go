@@ -23,7 +23,8 @@ func (s *Service) GetVerifiedEpochCount() uint32 {
 	return max(uint32(len(s.State.GetTransitions())), s.verifiedEpochCount.Load())
 }
 
-// HandleEpochProof takes a result of BuildEpochProof from an unauthenticated sender. It drops one while another waits.
+// HandleEpochProof takes a result of BuildEpochProof from an unauthenticated sender. It drops one while another waits,
+// so it first verifies that the proof adds an epoch.
 func (s *Service) HandleEpochProof(messageType protocol.MessageType, payload []byte) error {
 	message, err := DecodeMessage(messageType, payload)
 	if err != nil {
@@ -32,6 +33,15 @@ func (s *Service) HandleEpochProof(messageType protocol.MessageType, payload []b
 	proof, isProof := message.(*TransitionResponse)
 	if !isProof || len(proof.Transitions) == 0 {
 		return fmt.Errorf("a message of type %d has no transition, expected a proof of epochs", messageType)
+	}
+	first, number, network := proof.Transitions[0], s.GetVerifiedEpochCount(), s.Network
+	if number > network.GetCurrentEpoch().Number {
+		network = s.epochs.network
+	}
+	if err := first.checkEndsEpoch(number); err != nil {
+		return err
+	} else if err := network.Verify(first.certificate); err != nil {
+		return err
 	}
 	select {
 	case s.epochProofs <- proof.Transitions:

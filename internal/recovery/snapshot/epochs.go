@@ -45,11 +45,20 @@ func VerifyTransitions(genesis *protocol.Genesis, transitions []statestore.Trans
 	return chain.network.GetCurrentEpoch(), nil
 }
 
+// checkEndsEpoch verifies no signature.
+func (t encodedTransition) checkEndsEpoch(number uint32) error {
+	certificate := t.certificate
+	if certificate.Kind != protocol.VoteFinalize || certificate.View.Epoch != number || certificate.Checkpoint.NextConfiguration != sha256.Sum256(t.configuration) {
+		return fmt.Errorf("the %s certificate of view %s does not end epoch %d with the given configuration", certificate.Kind, certificate.View, number)
+	}
+	return nil
+}
+
 // addEncodedTransition is addTransition for a peer's bytes.
 func (c *epochChain) addEncodedTransition(transition encodedTransition, trusted *protocol.ProvenEpochs) error {
 	certificate, number := transition.certificate, c.network.GetCurrentEpoch().Number
-	if certificate.Kind != protocol.VoteFinalize || certificate.View.Epoch != number || certificate.Checkpoint.NextConfiguration != sha256.Sum256(transition.configuration) {
-		return fmt.Errorf("the %s certificate of view %s does not end epoch %d with the given configuration", certificate.Kind, certificate.View, number)
+	if err := transition.checkEndsEpoch(number); err != nil {
+		return err
 	}
 	if err := trusted.CheckFinalization(certificate.Statement); err != nil {
 		return err
