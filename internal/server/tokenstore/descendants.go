@@ -97,9 +97,10 @@ func (s *Store) IsKnownToEveryPeer(token *Token) bool {
 	return s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return slices.Contains(token.holdingPeers, peer) })
 }
 
+// recordHolderLocked must follow the merge of records, which skips those past their retention.
 func (s *Store) recordHolderLocked(sender protocol.PublicKey, records []tokenRecord) {
 	for _, record := range records {
-		if token := (*s.tokensByHash.Load())[record.Definition.Hash]; !record.IsRevoked && !slices.Contains(token.holdingPeers, sender) {
+		if token := (*s.tokensByHash.Load())[record.Definition.Hash]; token != nil && !record.IsRevoked && !slices.Contains(token.holdingPeers, sender) {
 			token.holdingPeers = append(token.holdingPeers, sender)
 		}
 	}
