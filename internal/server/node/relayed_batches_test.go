@@ -13,11 +13,12 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
+// From protocol version 5 on, execution itself gives no relayed undated ID a position.
 func TestProducersDropAnOldIDThatAnotherMemberRelays(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	const lifetimeMs = 3000
-	fixture, senders := protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount), make(chan func(protocol.Envelope), 1)
+	fixture, senders := protocoltest.NewVersion4Fixture(testSignerCount+1, testSignerCount, testSignerCount), make(chan func(protocol.Envelope), 1)
 	fixture.Genesis.Timing.MaxLifetimeMs, fixture.Genesis.Timing.DuplicateWindowMs = lifetimeMs, 2*lifetimeMs
 	fixture.Genesis.Configuration.Parameters.DefaultLifetimeMs = lifetimeMs
 	c := startFixtureCluster(t, fixture, func(member protocol.MemberIndex, config *Config) {
