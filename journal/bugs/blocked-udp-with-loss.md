@@ -87,6 +87,7 @@ The three scenarios of the first test, with six seeds that no tuning used:
 | `unreported-large` | 10.4 to 18.4 | 8.6 to 12.1 | 8.0 to 17.0 | 6.4 to 8.4 |
 
 The mean fell from 11.1 to 9.9 s, but 3 of 18 runs exceed 12 s on both sides. Runs on real packets gave no verdict: at a load average of 110 to 190 on 32 cores, this build and release 0.4.0 both missed 12 s, mostly before the fault.
+One later run of ten nodes at 2,000/s, at a load average near 100, took 11.4 to 12.8 s in every interval, before and after a third crashed, and refused nothing. So real TCP probably misses 12 s without any liar too.
 
 Beside liars, TCP with loss still exceeds 12 s, mostly in the first 10 s of an attack, before the liars are demoted. So the attacks of the three tests of packet loss still run only on datagrams.
 Even with the liars demoted in advance, those runs took 7 to 11 s. A real fix probably needs redundancy on TCP itself, such as copies of votes and shards on several connections.
