@@ -7,7 +7,8 @@
 **Cause.** A redispatch avoids only the server that has just failed, and `balance first` then takes the first other one. That was `primary_dns`, the same node, so the retries alternated between its two servers.
 
 **Fix.** `secondary` follows `primary`. A `use-server` rule keeps a moved primary ahead of the secondary.
+That rule first asked for the state of the backend's own server, and never applied: `srv_is_up` is true for a server that only tracks another.
 
 **Cost.** None. While only the secondary has moved, a crash of the primary still gives those 503s until HAProxy is reloaded.
 
-**Test.** `TestRefusedConnectionIsRedispatchedToTheOtherNode`. The tester's script passes.
+**Tests.** `TestRefusedConnectionIsRedispatchedToTheOtherNode` and `TestMovedPrimaryPrecedesTheSecondary`. The tester's script passes.

@@ -50,12 +50,7 @@ func startNameServer(t *testing.T, address *atomic.Pointer[netip.Addr]) (configP
 func TestNodeIsReachedThroughTheHostsFileAndAfterAMove(t *testing.T) {
 	requireHAProxy(t)
 	primary, secondary, moved := newMockNode(t, "primary"), newMockNode(t, "secondary"), newMockNode(t, "moved")
-	_, port, err := net.SplitHostPort(secondary.Listener.Addr().String())
-	require.NoError(t, err)
-	newAddress := netip.MustParseAddr("127.0.0.2")
-	require.NoError(t, moved.Listener.Close())
-	moved.Listener, err = net.Listen("tcp", net.JoinHostPort(newAddress.String(), port))
-	require.NoError(t, err)
+	port, newAddress := listenAtNewAddress(t, moved, secondary)
 	for _, node := range []*mockNode{primary, secondary, moved} {
 		node.Start()
 	}
@@ -69,4 +64,30 @@ func TestNodeIsReachedThroughTheHostsFileAndAfterAMove(t *testing.T) {
 	secondary.isReady.Store(false)
 	record.Store(&newAddress)
 	waitForNode(t, url, "moved")
+}
+
+func TestMovedPrimaryPrecedesTheSecondary(t *testing.T) {
+	requireHAProxy(t)
+	primary, secondary, moved := newMockNode(t, "primary"), newMockNode(t, "secondary"), newMockNode(t, "moved")
+	port, newAddress := listenAtNewAddress(t, moved, primary)
+	for _, node := range []*mockNode{primary, secondary, moved} {
+		node.Start()
+	}
+	var record atomic.Pointer[netip.Addr]
+	url := startProxy(t, startNameServer(t, &record), primary, secondary, "LINDQVIST_PRIMARY=localhost:"+port)
+	primary.isReady.Store(false)
+	waitForNode(t, url, "secondary")
+	record.Store(&newAddress)
+	waitForNode(t, url, "moved")
+}
+
+// listenAtNewAddress gives moved the port of former at another loopback address.
+func listenAtNewAddress(t *testing.T, moved, former *mockNode) (port string, newAddress netip.Addr) {
+	_, port, err := net.SplitHostPort(former.Listener.Addr().String())
+	require.NoError(t, err)
+	newAddress = netip.MustParseAddr("127.0.0.2")
+	require.NoError(t, moved.Listener.Close())
+	moved.Listener, err = net.Listen("tcp", net.JoinHostPort(newAddress.String(), port))
+	require.NoError(t, err)
+	return port, newAddress
 }
