@@ -13,9 +13,10 @@ import (
 const testDeadlineMs = 5000
 
 // countDeadlineViolations checks a reservation with testDeadlineMs that is open until lastOpenMs.
+// One entry follows its timeout, so a version4Position of 3 is an activation after the timeout.
 func countDeadlineViolations(lastOpenMs, version4Position int64, stalls []interval, checkpoints []checkpointReport) int {
-	ledger := make([]entry, 3)
-	for index, executedAtMs := range []int64{0, lastOpenMs, lastOpenMs + 200} {
+	ledger := make([]entry, 4)
+	for index, executedAtMs := range []int64{0, lastOpenMs, lastOpenMs + 200, lastOpenMs + 400} {
 		ledger[index].state = newCorrectRecord().responses[paidResponse].state
 		ledger[index].position, ledger[index].executedAtMs = int64(index), executedAtMs
 	}
