@@ -30,33 +30,47 @@ func collectDescendants(tokens, ancestors []*Token, getCreatorHash func(*Token) 
 	return ancestors
 }
 
-// revokeDescendants ends each of tokens whose stated creator is revoked. A token of release 0.4.0 states none, so the upgrade
-// does not end those whose creator was revoked before it.
+// revokeDescendants ends each of tokens whose stated creator is revoked. A token of release 0.4.0 states none, and ends only with
+// an ancestor that has endsDescendants. So the upgrade does not end those whose creator was revoked before it.
 func revokeDescendants(tokens []*Token) {
 	revoked := slices.DeleteFunc(slices.Clone(tokens), func(token *Token) bool { return !token.IsRevoked() })
+	if slices.ContainsFunc(tokens, func(token *Token) bool { return !token.IsRevoked() && !token.statesCreator() }) {
+		ancestors := slices.DeleteFunc(slices.Clone(revoked), func(token *Token) bool { return !token.endsDescendants.Load() })
+		revoked = append(revoked, collectDescendantsOfAnyRelease(slices.SortedFunc(slices.Values(tokens), compareAges), ancestors)...)
+	}
 	for _, token := range collectDescendants(tokens, revoked, func(token *Token) protocol.Hash { return token.CreatorHash }) {
 		token.endValidity()
 	}
 }
 
-// ListAffectedTokens returns the tokens that a revocation of name ends: those with that name, oldest first, and then their descendants.
-func (s *Store) ListAffectedTokens(name string) []*Token {
-	tokens, tokensByName := s.ListTokens(), map[string][]*Token{}
+// statesCreator is false if a named token has created t at a node of release 0.4.0 or earlier, or such a node has relayed t.
+func (t *Token) statesCreator() bool {
+	return t.CreatorHash != (protocol.Hash{}) || t.CreatedBy == RootName
+}
+
+// collectDescendantsOfAnyRelease is collectDescendants, and finds an unstated creator by its name. tokens are oldest first.
+func collectDescendantsOfAnyRelease(tokens, ancestors []*Token) []*Token {
+	tokensByName := map[string][]*Token{}
 	for _, token := range tokens {
 		tokensByName[token.GetName()] = append(tokensByName[token.GetName()], token)
 	}
-	affected := slices.Clone(tokensByName[name])
+	return collectDescendants(tokens, ancestors, func(token *Token) protocol.Hash {
+		if token.statesCreator() {
+			return token.CreatorHash
+		}
+		return findHolderOfName(tokensByName[token.CreatedBy], token.CreatedAt)
+	})
+}
+
+// ListAffectedTokens returns the tokens that a revocation of name ends: those with that name, oldest first, and then their descendants.
+func (s *Store) ListAffectedTokens(name string) []*Token {
+	tokens, affected := s.ListTokens(), s.listNamesakes(name)
 	for _, token := range tokens { // The store may lack the creator itself.
 		if token.CreatedBy == name && token.GetName() != name {
 			affected = append(affected, token)
 		}
 	}
-	return collectDescendants(tokens, affected, func(token *Token) protocol.Hash {
-		if token.CreatorHash != (protocol.Hash{}) || token.CreatedBy == RootName {
-			return token.CreatorHash
-		}
-		return findHolderOfName(tokensByName[token.CreatedBy], token.CreatedAt)
-	})
+	return collectDescendantsOfAnyRelease(tokens, affected)
 }
 
 // findHolderOfName returns the hash of the last of namesakes, which are oldest first, that was created by instant.

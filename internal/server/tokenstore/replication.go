@@ -20,10 +20,12 @@ type tokenRecord struct {
 	IsRevoked  bool
 	// RevocationTime is that of the revocation's ledger entry, if the sender knows it.
 	RevocationTime *time.Time `json:",omitzero"`
+	// EndsDescendants is Token.endsDescendants.
+	EndsDescendants bool `json:",omitzero"`
 }
 
 func (t *Token) getRecord() tokenRecord {
-	return tokenRecord{t.definition, t.IsRevoked(), t.revocationTime.Load()}
+	return tokenRecord{t.definition, t.IsRevoked(), t.revocationTime.Load(), t.endsDescendants.Load()}
 }
 
 // sharedState is what all nodes of a member converge on. A token only becomes revoked and an approval's
@@ -201,6 +203,9 @@ func (s *Store) mergeTokensLocked(records []tokenRecord) {
 		isForged := token.GetName() == RootName || protocol.ValidateName(token.GetName()) != nil
 		if (record.IsRevoked || isForged) && !token.IsRevoked() {
 			token.endValidity()
+			isChanged = true
+		}
+		if record.EndsDescendants && !token.endsDescendants.Swap(true) {
 			isChanged = true
 		}
 	}

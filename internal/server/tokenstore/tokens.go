@@ -64,6 +64,8 @@ type Token struct {
 	checkedLedgerSize, nextNameIndex atomic.Uint64
 	// revocationTime is that of the ledger's entry that names the token. It is nil until the node has read that entry.
 	revocationTime atomic.Pointer[time.Time]
+	// endsDescendants is set by RevokeToken. A revocation by release 0.4.0 lacks it, and spares the tokens that that release created.
+	endsDescendants atomic.Bool
 	// isSuspended is set while the token's revocation by another node awaits ImportDeferred.
 	isSuspended atomic.Bool
 	// isFromThisRun is set if this process has created the token.
@@ -243,7 +245,7 @@ func (s *Store) RevokeToken(name string) (client.Token, error) {
 	var latest *Token
 	var revocations []tokenRecord
 	for _, token := range s.ListAffectedTokens(name) {
-		if revocations = append(revocations, tokenRecord{Definition: token.definition, IsRevoked: true}); token.GetName() == name {
+		if revocations = append(revocations, tokenRecord{Definition: token.definition, IsRevoked: true, EndsDescendants: true}); token.GetName() == name {
 			latest = token
 		}
 	}
