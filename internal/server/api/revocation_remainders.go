@@ -30,11 +30,11 @@ func (s *submissionService) endRemainders(ctx context.Context, name string) erro
 	for _, token := range tokens {
 		credentials = append(credentials, token.GetCredential())
 	}
-	coverageTime := s.findFenceCoverageTime(credentials)
+	coverageTime, nodeRemovalTime := s.findFenceCoverageTime(credentials), s.findRecentNodeRemovalTime()
 	var gap tokenstore.RecordGap
 	var gapErr error
 	waitUntil(ctx, revocationTimeout, func() bool {
-		gap, gapErr = s.Tokens.FindRecordGap(s.getTokenLedger(), name, requestTime, coverageTime)
+		gap, gapErr = s.Tokens.FindRecordGap(s.getTokenLedger(), name, requestTime, nodeRemovalTime, coverageTime)
 		return gapErr != nil || !gap.AwaitsPeer || !s.mayPayFrom(gap.ApprovalsEndTime)
 	})
 	remainders, err := s.endApprovedPayments(ctx, tokens, requestTime, coverageTime)
@@ -64,6 +64,21 @@ func (s *submissionService) findFenceCoverageTime(credentials []protocol.Credent
 	return time.UnixMilli(math.MaxInt64)
 }
 
+// findRecentNodeRemovalTime returns when the ledger last removed one of the member's nodes, or zero if nothing that such a node
+// signed can still execute.
+func (s *submissionService) findRecentNodeRemovalTime() time.Time {
+	activeCount := s.Store.CountRecentNodes(s.Network, s.Self, 0, time.UnixMilli(math.MaxInt64))
+	for _, transition := range slices.Backward(s.Store.GetTransitions()) {
+		endTime := s.Network.GetSlotTime(transition.Certificate.Checkpoint.Slot)
+		if !s.mayPayFrom(endTime.Add(protocol.MaxFinalityLag)) {
+			break
+		} else if s.Store.CountRecentNodes(s.Network, s.Self, 0, endTime) > activeCount {
+			return endTime
+		}
+	}
+	return time.Time{}
+}
+
 // mayPayFrom reports whether an operation or a counter leg that the member signed before endTime can still execute.
 func (s *submissionService) mayPayFrom(endTime time.Time) bool {
 	head := s.Store.GetHead()
@@ -77,7 +92,7 @@ func (s *submissionService) describeRecordGap(gap tokenstore.RecordGap) []string
 	if !s.mayPayFrom(endTime) {
 		return nil
 	}
-	subject := "any token that it created or payment that it approved and that a new or restored tokens directory lacks"
+	subject := "any token that it created or payment that it approved and that a new or restored tokens directory lacks, or that only a removed node recorded"
 	if gap.AwaitsPeer {
 		subject = "any payment that it approved at another node of the member, unless that node runs this release and responds"
 	}

@@ -51,8 +51,8 @@ type RecordGap struct {
 }
 
 // FindRecordGap returns the RecordGap of a revocation of name, whose request began at requestTime. No time exceeds maxEndTime.
-// An unknown name can have had every scope.
-func (s *Store) FindRecordGap(ledger Ledger, name string, requestTime, maxEndTime time.Time) (gap RecordGap, _ error) {
+// An unknown name can have had every scope. nodeRemovalTime is that of the last removal of one of the member's nodes, or zero.
+func (s *Store) FindRecordGap(ledger Ledger, name string, requestTime, nodeRemovalTime, maxEndTime time.Time) (gap RecordGap, _ error) {
 	tokens := s.ListAffectedTokens(name)
 	isNameKnown := slices.ContainsFunc(tokens, func(token *Token) bool { return token.GetName() == name })
 	selectEndTime := func(endTime time.Time, isCapable func(*Token) bool) time.Time {
@@ -71,6 +71,9 @@ func (s *Store) FindRecordGap(ledger Ledger, name string, requestTime, maxEndTim
 	endTimes := []time.Time{selectEndTime(ownTime, func(token *Token) bool { return !token.isFromThisRun.Load() && canApprove(token) })}
 	for _, peerTime := range peerTimes {
 		endTimes = append(endTimes, selectEndTime(peerTime, canApprove))
+	}
+	if !nodeRemovalTime.IsZero() { // That node sends no report, and admits nothing once its ledger is that far behind.
+		endTimes = append(endTimes, selectEndTime(nodeRemovalTime.Add(protocol.MaxFinalityLag), canApprove))
 	}
 	if !hasAllReports {
 		revocationTime, err := findLastRevocationTime(ledger, tokens)
