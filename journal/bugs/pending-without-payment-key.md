@@ -16,6 +16,7 @@ the thief of a machine could consume the member's future IDs, as in [identity-ke
 **Open.** After an offline revocation, or at a node that was down, the transfer stays `pending` until the command is repeated there or a new key is set. No rule can end it without a request and keep that promise:
 only the node knows the ID, and the thief of its machine has every key with which it could prove that.
 
-**Cost.** The cancellation holds no attempt, so a look-up shows no amount, and the token's daily limit stays charged for the day.
+**Cost.** The cancellation holds no attempt, so a look-up shows no amount. The token's daily limit stayed charged too, so a tester's retry under the new key got `limit_exceeded`.
+The node now stores the attempt's charge beside the cancellation (`TestCancellationByTheAdministrationKeyRefundsTheDailyLimit`).
 
 **Tests.** `TestRevocationOfThePaymentKeyCancelsPendingTransfers`, `TestAdministrationKeyCancelsOnlyWhileThePaymentKeyIsRevoked`, `TestOverloadRefusesNoCancellationOfAPendingIDByTheAdministrationKey`. `TestKnownIssuesOfTheAPIStillShow` shows what is open. The tester's script expects an outcome without a request, so it still shows the bug; the adapted copy repeats the command, and passes.

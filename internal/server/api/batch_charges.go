@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -34,20 +35,45 @@ func (c *chargeCounter) findCharge(payment *protocol.Operation, slot protocol.Sl
 
 // beginBatchSubmission is beginSignedSubmission for a client-signed batch.
 func (s *submissionService) beginBatchSubmission(request *http.Request, batch *protocol.Batch, options responseOptions, refusal error) outbox.SubmitOptions {
-	credential := protocol.GetRequesterCredential(s.encodeCredential(getToken(request)))
+	charges := s.listBatchCharges(getToken(request), batch)
 	submitOptions := s.beginSignedSubmission(request, batch.Operations, options, refusal, false)
 	authorize := submitOptions.Authorize
-	if authorize == nil || credential == nil || !getToken(request).HasDailyLimit() {
+	if len(charges) == 0 {
 		return submitOptions
 	}
 	submitOptions.Authorize = func(indexes ...int) error {
-		err := authorize(indexes...)
-		for _, index := range indexes {
-			if payment := &batch.Operations[index]; err == nil && isOwnPayment(s.Self, payment) {
-				s.Submissions.RecordCharge(payment.GetKey(), encodeCharge(credential, payment))
+		if authorize != nil {
+			if err := authorize(indexes...); err != nil {
+				return err
 			}
 		}
-		return err
+		for _, index := range indexes {
+			if charge := charges[index]; charge != nil {
+				s.Submissions.RecordCharge(batch.Operations[index].GetKey(), charge)
+			}
+		}
+		return nil
 	}
 	return submitOptions
+}
+
+// listBatchCharges returns, by index in batch, the encoded charge of each payment of token, and of each pending payment that the
+// administration key cancels. Such a cancellation does not hold its attempt.
+func (s *submissionService) listBatchCharges(token *tokenstore.Token, batch *protocol.Batch) map[int][]byte {
+	charges, credential := map[int][]byte{}, protocol.GetRequesterCredential(s.encodeCredential(token))
+	hasAdministrationKey := batch.Member == s.Self && batch.Key == s.Store.GetHead().Configuration.GetMemberKeys(s.Self).Administration
+	for index := range batch.Operations {
+		operation := &batch.Operations[index]
+		if credential != nil && token.HasDailyLimit() && isOwnPayment(s.Self, operation) {
+			charges[index] = encodeCharge(credential, operation)
+		} else if hasAdministrationKey && operation.Kind == protocol.KindCancellation {
+			if state, isFound, err := s.Submissions.GetState(operation.GetKey()); err == nil && isFound && !state.Status.IsTerminal() {
+				attempt := cmp.Or(state.Operation.DecodeCancelledAttempt(), state.Operation)
+				if charge := s.charges.describeCharge(attempt); charge.Credential != nil {
+					charges[index] = encodeCharge(charge.Credential, attempt)
+				}
+			}
+		}
+	}
+	return charges
 }
