@@ -66,12 +66,27 @@ func TestBlocksOfHalfOfTheProducersCarryTheFullLoadOnVersion5(t *testing.T) {
 	t.Parallel()
 	config := newHalfOfProducersDownConfig(protocol.Version5)
 	config.MemoSizeBytes = overloadMemoSizeBytes
-	config.AdjustGenesis = func(genesis *protocol.Genesis) { // The ledger rejects most simulated transfers, which multiplies their cost in the byte quota.
-		for member := range genesis.Configuration.Members {
-			genesis.Configuration.Members[member].QuotaWeight = 8 * protocol.DefaultQuotaWeight
-		}
-	}
+	config.AdjustGenesis = raiseQuotaWeights
 	result := runWithinPromisedLatency(t, config)
 	t.Logf("the p99 is %s", result.GetLatency(990, 0, forever))
 	require.Zero(t, countBetween(result.RefusalTimes, config.Overload.At, forever), "refusals")
+}
+
+func TestBlocksOfAQuarterOfTheProducersStillMissThePromise(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	config := newWANConfig(10, 4, 10, 25*time.Second, Fault{Kind: FaultPowerLoss, At: time.Second, Duration: forever, Members: listMemberRange(0, 3)})
+	config.Overload = Overload{At: 5 * time.Second, Duration: 15 * time.Second, Members: listMemberRange(3, 7), TransfersPerSecond: 8000}
+	config.MemoSizeBytes, config.AdjustGenesis = overloadMemoSizeBytes, raiseQuotaWeights
+	result := runOrFail(t, config)
+	latency, refusalCount := result.GetLatency(1000, 0, forever), countBetween(result.RefusalTimes, config.Overload.At, forever)
+	t.Logf("the slowest transfer took %s, and %d were refused", latency, refusalCount)
+	testtier.RequireKnownIssue(t, "few-live-producers-exceed-limit", latency > 12*time.Second || refusalCount > 0)
+}
+
+// raiseQuotaWeights compensates for the ledger's rejection of most simulated transfers, which multiplies their cost in the byte quota.
+func raiseQuotaWeights(genesis *protocol.Genesis) {
+	for member := range genesis.Configuration.Members {
+		genesis.Configuration.Members[member].QuotaWeight = 8 * protocol.DefaultQuotaWeight
+	}
 }
