@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -143,6 +144,31 @@ func (p *Plan) findRepeatedPaymentsAtRelease040(ctx context.Context, indexes []i
 		return nil, err
 	}
 	return payments, err
+}
+
+// HeldRowField is the Problem.Field of the 429 for a row that waits for the outcome of an equal one.
+const HeldRowField = "duplicate_check"
+
+// findHeldRowProblem returns that 429 in err, or nil.
+func findHeldRowProblem(err error) *client.Problem {
+	if problem, isProblem := errors.AsType[*client.Problem](err); isProblem && problem.Code == client.CodeOverloaded && problem.Field == HeldRowField {
+		return problem
+	}
+	return nil
+}
+
+// resetHeldRows reports whether err is that 429, and the rows are to be sent again. The wait for each equal row can outlast
+// the attempts of one call. The client of a message repeats it itself.
+func (p *Plan) resetHeldRows(err error) bool {
+	if findHeldRowProblem(err) == nil || p.file.options.HasOnlyMessageReport {
+		return false
+	}
+	for index := range p.Results {
+		if result := &p.Results[index]; result.IsThrottled {
+			result.setOperation(&client.Operation{ID: result.ID, Status: StatusUnsent})
+		}
+	}
+	return true
 }
 
 // recheckRefusedRows judges the rows that the node has refused for a payment which became final after the plan's search.

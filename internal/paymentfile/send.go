@@ -86,7 +86,7 @@ func (p *Plan) Send(ctx context.Context, shouldWait bool, addProgress func(count
 	retries := p.listOpenRetries()
 	p.sentAt = time.Now()
 	err = p.sendChunks(ctx, shouldWait || len(retries) > 0, addProgress)
-	for checkCount := 0; checkCount < maxRecheckCount && client.HasCode(err, client.CodeEqualPayment) && p.recheckRefusedRows(ctx); checkCount++ {
+	for checkCount := 0; checkCount < maxRecheckCount && (p.resetHeldRows(err) || (client.HasCode(err, client.CodeEqualPayment) && p.recheckRefusedRows(ctx))); checkCount++ {
 		if p.chunks, err = p.splitIntoChunks(); err == nil {
 			err = p.sendChunks(ctx, shouldWait || len(retries) > 0, func(int) {})
 		}
@@ -255,6 +255,13 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 	}
 	options.OmitMemos = true
 	responses, err := p.submitRequests(ctx, indexes, options)
+	if held := findHeldRowProblem(err); held != nil { // The node refuses the whole request if it holds every row.
+		for index := range responses {
+			if responses[index] == (client.Result{}) {
+				responses[index].Error = held
+			}
+		}
+	}
 	err = cmp.Or(err, p.resolveConflicts(ctx, indexes, responses, options))
 	for responseIndex, response := range responses {
 		result := &p.Results[indexes[responseIndex]]

@@ -9,15 +9,15 @@ import (
 // Execution rejects the later of two equal rows of different files. If both state their ID they may be separate payments, which
 // only a check after the outcome of the earlier one can tell. See journal/bugs/concurrent-files-reject-separate-payment.md.
 
-// equalRowError refuses a row with a stated ID that an equal row has overtaken since its duplicate check. It is an ErrOverloaded,
+// EqualRowError refuses a row with a stated ID that an equal row has overtaken since its duplicate check. It is an ErrOverloaded,
 // which a client repeats at the same node. Another node would not know the equal row.
-type equalRowError struct{}
+type EqualRowError struct{}
 
-func (equalRowError) Error() string {
+func (EqualRowError) Error() string {
 	return "an equal payment of another file is in transit, or has just been paid; repeat the request"
 }
 
-func (equalRowError) Unwrap() error { return ErrOverloaded }
+func (EqualRowError) Unwrap() error { return ErrOverloaded }
 
 // statedRowCounts counts the unresolved transfers that have a fingerprint and a stated ID.
 type statedRowCounts map[protocol.FingerprintDigest][]originCount
@@ -57,14 +57,14 @@ func (t *recordTable) countStatedRow(operation *protocol.Operation, delta int) {
 	}
 }
 
-// checkEqualRows returns an equalRowError if execution can be expected to reject operation as a duplicate.
+// checkEqualRows returns an EqualRowError if execution can be expected to reject operation as a duplicate.
 func (t *recordTable) checkEqualRows(operation *protocol.Operation) error {
 	fingerprint, isStated := getStatedFingerprint(operation)
 	if !isStated || fingerprint.AllowsEqual {
 		return nil
 	}
 	if t.hasPendingEqualRow(fingerprint) || t.final.Records.HasPaymentOfOtherOrigin(operation.Member, fingerprint) {
-		return equalRowError{}
+		return EqualRowError{}
 	}
 	return nil
 }
@@ -94,7 +94,7 @@ func (t *recordTable) postponeHeldFiles(s *Submission) {
 		}
 		isHeld := !fingerprint.AllowsEqual && t.hasPendingEqualRow(fingerprint) && t.records[result.Operation.GetKey()] == nil
 		if isHeld && (s.Postponement.Err == nil || firstIndex < s.Postponement.Index) {
-			s.Postponement = Postponement{Index: firstIndex, Err: equalRowError{}}
+			s.Postponement = Postponement{Index: firstIndex, Err: EqualRowError{}}
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
@@ -106,6 +107,10 @@ func (s *queryService) convertToProblem(err error) *client.Problem {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v%s", err, s.describeStalledBackfill())
 	case errors.Is(err, outbox.ErrUndetermined), errors.Is(err, statestore.ErrReindexing):
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable, "%v", err)
+	case errors.Is(err, outbox.EqualRowError{}):
+		problem := newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%v", err)
+		problem.Field = paymentfile.HeldRowField
+		return problem
 	case errors.Is(err, outbox.ErrOverloaded):
 		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%v", err)
 	case errors.Is(err, outbox.ErrInterrupted), errors.Is(err, statestore.ErrClosed), errors.Is(err, writemonitor.ErrBlocked):

@@ -5,12 +5,14 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -39,6 +41,21 @@ func TestExportStoresNoRowBeforeOneThatItsFirstFileHasPaidSinceTheCheck(t *testi
 	runFile(t, newExportCommand(t, "1 2 3 4 5 6")+" --no-wait")
 	require.Equal(t, "unsent refused/AM05 refused/AM05 unsent", formatStatuses(runDuringStall(t, ledger, newExportCommand(t, "10 1 2 11"))))
 	expectOutput(t, "account usd", "Balance: 999979.00 USD")
+}
+
+func TestFileWaitsForAnEqualRowBeyondTheAttemptsOfOneCall(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	const heldRequestCount = 9 // One more than the client's attempts.
+	ledger := startLedger(t, 1)
+	runFile(t, newExportCommand(t, "1 2 3")+" --no-wait")
+	var requestCount atomic.Int64
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if ledger.Nodes[0].Handler.ServeHTTP(writer, request); request.URL.Path == "/v1/transfers/bulk" && requestCount.Add(1) == heldRequestCount {
+			ledger.StartFinalizingWithHeartbeat()
+		}
+	})
+	require.Equal(t, "final final final", formatStatuses(runFile(t, newExportCommand(t, "10 1 11"))))
 }
 
 // The proxy hides the field by which the command tells a later node from one of release 0.4.0.
