@@ -256,21 +256,28 @@ func TestNodeWithASlowHandshakeStaysUp(t *testing.T) {
 func TestOnlyANodeWithItsHostInItsCertificateGetsRequests(t *testing.T) {
 	const configPath = "haproxy.cfg"
 	primary, secondary, issuerVariable := startTLSNodes(t, "printer.example", "127.0.0.1", 0)
-	url := startProxy(t, configPath, primary, secondary, issuerVariable)
-	isRefused := func() bool {
-		return strings.Contains(fetchText(http.MethodPost, url+"/v1/status"), "503 Service Unavailable")
-	}
-	isChecked := assert.Eventually(t, func() bool { return primary.checkCount.Load() > 0 && isRefused() }, testTimeout, 20*time.Millisecond)
-	testtier.RequireKnownIssue(t, "haproxy-checks-verify-no-name", isChecked)
-	waitForNode(t, url, "503 Service Unavailable")
-	primary.isReady.Store(false)
-	waitForNode(t, url, "secondary")
+	// Each subtest ends its proxy, whose handshakes would otherwise delay the checks of the next.
+	t.Run("no name", func(t *testing.T) {
+		url := startProxy(t, configPath, primary, secondary, issuerVariable)
+		isRefused := func() bool {
+			return strings.Contains(fetchText(http.MethodPost, url+"/v1/status"), "503 Service Unavailable")
+		}
+		isChecked := assert.Eventually(t, func() bool { return primary.checkCount.Load() > 0 && isRefused() }, testTimeout, 20*time.Millisecond)
+		testtier.RequireKnownIssue(t, "haproxy-checks-verify-no-name", isChecked)
+		waitForNode(t, url, "503 Service Unavailable")
+		primary.isReady.Store(false)
+		waitForNode(t, url, "secondary")
+	})
 	primary.isReady.Store(true)
-	url = startProxy(t, configPath, primary, secondary, issuerVariable, "LINDQVIST_PRIMARY_NAME=primary.example")
-	waitForNode(t, url, "secondary") // The health checks fail at a certificate without the configured name.
-	require.Zero(t, primary.requestCount.Load())
-	url = startProxy(t, configPath, primary, secondary, issuerVariable, "LINDQVIST_PRIMARY_NAME=printer.example")
-	waitForNode(t, url, "primary")
-	url = startProxy(t, configPath, secondary, primary, issuerVariable, "LINDQVIST_PRIMARY_NAME=primary.example", "LINDQVIST_SECONDARY_NAME=printer.example")
-	waitForNode(t, url, "primary")
+	t.Run("other name", func(t *testing.T) { // The health checks fail at a certificate without the configured name.
+		waitForNode(t, startProxy(t, configPath, primary, secondary, issuerVariable, "LINDQVIST_PRIMARY_NAME=primary.example"), "secondary")
+		require.Zero(t, primary.requestCount.Load())
+	})
+	t.Run("name of the primary", func(t *testing.T) {
+		waitForNode(t, startProxy(t, configPath, primary, secondary, issuerVariable, "LINDQVIST_PRIMARY_NAME=printer.example"), "primary")
+	})
+	t.Run("name of the secondary", func(t *testing.T) {
+		url := startProxy(t, configPath, secondary, primary, issuerVariable, "LINDQVIST_PRIMARY_NAME=primary.example", "LINDQVIST_SECONDARY_NAME=printer.example")
+		waitForNode(t, url, "primary")
+	})
 }
