@@ -97,6 +97,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Manifests and the barrier](decisions/payments/manifests.md): a final note binds a file's IDs to its rows. **In force.**
 - [Files and commands of earlier releases](decisions/payments/released-files.md): files of releases 0.1.0 to 0.3.0 pay each row once. **In force.**
 - [Operations that are admitted on version 3 and execute on version 4](decisions/payments/operations-across-the-activation.md): operations of version 3 carry a credential, and plain transfers a mark. **In force.**
+- [Attested IDs](decisions/payments/attested-ids.md): an old ID needs the attestation of its member's node. **In force.**
 
 ### Ledger
 
@@ -126,6 +127,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Running only two protocol versions](decisions/governance/two-live-versions.md): a build runs two versions, and opens older ledgers read-only. **In force.**
 - [Counting the members that can still vote](decisions/governance/lost-members.md): the status counts the members that can still vote. **In force.**
 - [A successor for a ledger without a quorum](decisions/governance/successor-ledger.md): a new genesis with the certified balances refuses the old IDs. **In force.**
+- [Protocol version 5](decisions/governance/version-5-design.md): only the rules that bugs need. **In force.**
 
 ### Storage and recovery
 
@@ -260,6 +262,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [An independent test of payment files, protobuf and the capacity](reviews/independent-test-of-files.md): no double payment or wrong response, and a larger burst rejected. *Builds of 0.4.0.*
 - [The testers' reproducers on release 0.4.0](reviews/reproducers-on-version-4.md): no double payment, loss or wrong answer in 201 scripts; on TCP with loss, a crashed third is slower than in 0.3.0.
 - [Leads on release 0.4.0](reviews/leads-on-release-0-4-0.md): unconfirmed leads, what held, and the bugs that need protocol version 5. *Release 0.4.0.*
+- [Review of the restored tests](reviews/restored-tests.md): which weakened tests are as strict as before.
 
 ## Bugs
 
@@ -270,52 +273,57 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [Without UDP, packet loss on long paths delays transfers](bugs/blocked-udp-with-loss.md): open. It has three cases: [a crashed third](bugs/crashed-third-with-real-loss.md), [an attack's onset](bugs/attack-onset-with-loss.md) and [a lossy near producer](bugs/lossy-near-producer-delays-bulk.md).
 - [Finality resumes slowly on long paths](bugs/resumption-on-long-paths.md): open.
 - [A Byzantine region kept its quarantine away](bugs/byzantine-region-voids-reports.md): replaced by acknowledged citations; [what remains](decisions/consensus/coordination-on-real-links.md#on-the-machines).
-- [Network change is slow](bugs/network-change-is-slow.md): reduced, and still open.
 - [A row that was pending at the activation paid beside its variant](bugs/row-pending-at-activation.md): the double payment is fixed; its rule causes the open `version-3-transfer-resembles-row`.
 - [blocked-udp-with-loss.patch](bugs/blocked-udp-with-loss.patch): an attempt at the first bug of this list; not adopted.
-- [After a failover, `after` overtook the rows before a final row](bugs/after-final-row-loses-order.md): open, or partly fixed.
-- [The scope that a limited token needs for decisions also approves payments](bugs/approve-scope-grants-approvals.md): open, or partly fixed.
 - [Concurrent files reject one separate equal payment](bugs/concurrent-files-reject-separate-payment.md): open, or partly fixed.
 - [An offer that expired unused stayed charged](bugs/daily-limit-overcharges.md): open, or partly fixed.
-- [Datagram acknowledgments kept a dead TCP connection open](bugs/datagrams-hide-dead-tcp-connection.md): open, or partly fixed.
 - [A false total lets returns exceed their transfer](bugs/evicted-total-permits-excess-return.md): open, or partly fixed.
-- [After 10,000 tokens, a member could never create another](bugs/expired-tokens-block-token-creation.md): open, or partly fixed.
-- [A faulty node without a role had an old ID paid again](bugs/faulty-node-pays-old-id-again.md): open, or partly fixed.
-- [One member's rows can evict another's fingerprints](bugs/fingerprint-eviction-rejects-rows.md): open, or partly fixed.
-- [A former issuer's money cannot be redeemed](bugs/former-issuer-money-is-unredeemable.md): open, or partly fixed.
-- [With half of the producers down, transfers of 2 KB waited ever longer, and none was refused](bugs/half-of-producers-down-collapses.md): open, or partly fixed.
-- [With twice as many signers as producers, packet loss demotes honest producers](bugs/honest-producers-get-demoted.md): open, or partly fixed.
-  - [honest-producers-get-demoted.patch](bugs/honest-producers-get-demoted.patch): an attempt that was not adopted.
-- [A node with a full disk cannot start if it keeps a later archive segment, but not the first](bugs/keeper-of-later-segment-cannot-start.md): open, or partly fixed.
-- [A rerun at a lagging node reported a paid row as new](bugs/lagging-rerun-reports-new-payment.md): open, or partly fixed.
-- [The signers of lost entries could never be removed](bugs/last-holder-cannot-be-removed.md): open, or partly fixed.
-- [A key revocation that waited at a crashed node revoked the member's next key](bugs/late-revocation-revokes-new-key.md): open, or partly fixed.
 - [Lying signers hold most producers](bugs/lying-signers-hold-most-producers.md): open, or partly fixed.
-- [2,000 concurrent small lists of one token get 429](bugs/many-small-lists-refused.md): open, or partly fixed.
 - [The runbook forked the ledger below a subscriber's newest backup](bugs/newest-backup-of-subscriber-is-lost.md): open, or partly fixed.
-- [A node of 0.4.0 records the new command's stated IDs as derived](bugs/old-node-refuses-separate-payment.md): open, or partly fixed.
-- [An old proposal reverted a later suspension](bugs/old-proposal-reverts-suspension.md): open, or partly fixed.
-- [One token's bulk requests cause 429 for another token](bugs/one-token-takes-member-capacity.md): open, or partly fixed.
-- [A paid transfer had an unknown outcome although its creditor could prove it](bugs/outcome-unknown-forever.md): open, or partly fixed.
-- [An override by root leaves files that the service cannot read](bugs/override-as-root-stops-node.md): open, or partly fixed.
 - [The client took its own large request for a lagging node](bugs/own-upload-looks-like-lag.md): open, or partly fixed.
 - [Without a payment key, a transfer stays pending](bugs/pending-without-payment-key.md): open, or partly fixed.
-- [The ledger never resumed if the newest backup had pruned past the others](bugs/pruned-newest-backup-blocks-recovery.md): open, or partly fixed.
 - [A removed machine revoked the member's tokens at a node that was behind](bugs/removed-machine-reaches-lagging-node.md): open, or partly fixed.
-- [A stolen token's reserved transfer paid after the token's revocation](bugs/reserved-transfer-pays-after-revocation.md): open, or partly fixed.
-- [A paid ID got a rejection with a retry ID](bugs/reused-id-reports-last-use.md): open, or partly fixed.
-- [Timeouts by `settle_by` starve all other timeouts](bugs/settle-by-timeouts-starve-policy-timeouts.md): open, or partly fixed.
 - [After a lost disk, signed offers could not be listed](bugs/signed-offers-are-not-recoverable.md): open, or partly fixed.
 - [With a secondary node, a large request through nginx never completes on a slow link](bugs/slow-upload-through-nginx.md): open, or partly fixed.
-- [A thief used up the member's updates, and the runbook then stopped its payments](bugs/thief-uses-up-key-updates.md): open, or partly fixed.
 - [Headers, unread bodies and earlier rows exhausted a node's memory](bugs/uncharged-request-memory.md): open, or partly fixed.
-- [A token that only a stopped node knew could not be revoked](bugs/unknown-token-cannot-be-revoked.md): open, or partly fixed.
 - [A stolen token's payment from release 0.3.0 paid after the token's fence](bugs/version-3-payment-survives-fence.md): open, or partly fixed.
 - [On version 3, a revoked token's unsent transfer paid](bugs/version-3-revocation-ends-no-payment.md): open, or partly fixed.
 - [A transfer of version 3 is rejected because a row paid the same amount](bugs/version-3-transfer-resembles-row.md): open, or partly fixed.
-- [A returning secondary hides a forgotten approval](bugs/returning-secondary-hides-forgotten-approval.md): open.
-- [An unknown name gets 503 at a member without named tokens](bugs/unknown-name-gets-503-without-tokens.md): open.
-- [An unpaired quote in a title changes a memo that 0.4.0 paid](bugs/title-quote-changes-released-memo.md): open.
+- [Chosen account names fill one shard](bugs/aimed-account-shard-blocks-node.md): open, or partly fixed.
+- [Floods without a token delay new connections](bugs/api-and-handshake-floods.md): open, or partly fixed.
+- [The audit omitted checks](bugs/audit-omits-checks.md): open, or partly fixed.
+- [Colluding members exhaust the reservation pool](bugs/colluders-exhaust-pools.md): open, or partly fixed.
+- [A compromised node makes its member's other node fail its readiness](bugs/compromised-node-fails-readiness.md): open, or partly fixed.
+- [A creditor that had skipped a part of the ledger could not prove an earlier payment](bugs/creditor-with-outage-proves-no-payment.md): open, or partly fixed.
+- [After a loss of every disk, a stored event cursor skips new credits](bugs/cursor-after-total-loss-skips-credits.md): open, or partly fixed.
+- [The decline of an offer gets 503 after a change of nodes or a restore](bugs/decline-cannot-be-confirmed.md): open, or partly fixed.
+- [Every epoch stays in memory](bugs/epochs-grow-memory.md): open, or partly fixed.
+- [A batch with an undated ID cannot fail over](bugs/failover-refused-for-undated-ids.md): open, or partly fixed.
+- [A step of the load beside a slow third causes a false overload](bugs/false-overload-beside-slow-third.md): open, or partly fixed.
+- [With a third of the producers or fewer running, large transfers are refused and slow](bugs/few-live-producers-exceed-limit.md): open, or partly fixed.
+- [Links that fail for 4 s in every 10 s delay transfers beyond 12 s](bugs/flapping-links-exceed-limit.md): open, or partly fixed.
+- [A Go program's look-up of a retried transfer got 409](bugs/go-user-agent-lookup-gets-conflict.md): open, or partly fixed.
+- [HAProxy's health checks verify no name by default](bugs/haproxy-checks-verify-no-name.md): open, or partly fixed.
+- [A lying third with large blocks exceeds 12 s on slow links](bugs/large-attack-fills-slow-links.md): open, or partly fixed.
+- [In a stall of version 3, a listing names some transfers only in `undetermined`](bugs/listing-omits-undetermined-rows.md): open, or partly fixed.
+- [One lost memo leaves a permanent gap after a snapshot](bugs/lost-memo-leaves-permanent-gap.md): open, or partly fixed.
+- [Liars that are most of the producers can raise the block limit](bugs/lying-producers-raise-block-limit.md): open, or partly fixed.
+- [One member blocks large governance actions](bugs/member-blocks-large-governance-actions.md): open, or partly fixed.
+- [The secret of the reference index survives a rotation of the memo key](bugs/reference-index-secret-survives-rotation.md): open, or partly fixed.
+- [Files and searches get 503 during a reindexing](bugs/reindex-refuses-files.md): open, or partly fixed.
+- [The signer of release 0.3.0 cannot return a transfer with a memo](bugs/released-signer-cannot-decide.md): open, or partly fixed.
+- [A removed member never learns how its open reservations ended](bugs/removed-member-shows-stale-reservations.md): open, or partly fixed.
+- [Stopping a removed signer at once can stall the ledger](bugs/removed-signer-stopped-early-stalls-ledger.md): open, or partly fixed.
+- [A replaced payment key and the current identity key sign an authentic backup](bugs/replaced-payment-key-signs-backup.md): open, or partly fixed.
+- [A sole holder can shift the times of version 1](bugs/sole-holder-shifts-version-1-times.md): open, or partly fixed.
+- [Three peers move large messages to TCP](bugs/three-peers-fill-datagram-memory.md): open, or partly fixed.
+- [A credit's memo can be unreadable](bugs/undecryptable-memo-is-final.md): open, or partly fixed.
+- [Unread ledger pages take a node to its heap limit](bugs/unread-ledger-pages-double-memory.md): open, or partly fixed.
+- [A false balance with valid checksums is served until the next snapshot](bugs/untouched-wrong-balance-is-served.md): open, or partly fixed.
+- [A revocation in the hour after version 3 rejects unrelated exchanges](bugs/version-3-exchange-gets-ds02.md): open, or partly fixed.
+- [A faulty producer can pay an ID again that version 3 paid ahead of its time](bugs/version-3-future-id-pays-again.md): open, or partly fixed.
+- [On an upgraded ledger, a wiped node pays nothing until it has all history from before version 4](bugs/wiped-node-waits-for-old-history.md): open, or partly fixed.
+- [Keepers that withheld their confirmations filled the disks of nodes on "share"](bugs/withheld-confirmations-fill-disks.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 
@@ -953,6 +961,135 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [A keeper claimed a file that it could not open, and exited](bugs/unreadable-archive-file-stops-keeper.md): fixed.
 - [A node kept the rate of a slow uplink for three minutes](bugs/uplink-limit-outlasts-slow-link.md): fixed.
 - [A carriage return in the first line changed paid memos](bugs/carriage-return-in-first-line-pays-twice.md): fixed.
+- [network-change-is-slow](bugs/network-change-is-slow.md): fixed.
+- [After a failover, `after` overtook the rows before a final row](bugs/after-final-row-loses-order.md): fixed.
+- [The scope that a limited token needed for decisions also approved payments](bugs/approve-scope-grants-approvals.md): fixed.
+- [Datagram acknowledgments kept a dead TCP connection open](bugs/datagrams-hide-dead-tcp-connection.md): fixed.
+- [After 10,000 tokens, a member could never create another](bugs/expired-tokens-block-token-creation.md): fixed.
+- [A faulty node without a role had an old ID paid again](bugs/faulty-node-pays-old-id-again.md): fixed.
+- [One member's rows can evict another's fingerprints](bugs/fingerprint-eviction-rejects-rows.md): fixed.
+- [A former issuer's money cannot be redeemed](bugs/former-issuer-money-is-unredeemable.md): fixed.
+- [With half of the producers down, transfers of 2 KB waited ever longer, and none was refused](bugs/half-of-producers-down-collapses.md): fixed.
+- [With twice as many signers as producers, packet loss demoted honest producers](bugs/honest-producers-get-demoted.md): fixed.
+  - [honest-producers-get-demoted.patch](bugs/honest-producers-get-demoted.patch): an attempt that was not adopted.
+- [A node with a full disk could not start if it kept a later archive segment, but not the first](bugs/keeper-of-later-segment-cannot-start.md): fixed.
+- [A rerun at a lagging node reported a paid row as new](bugs/lagging-rerun-reports-new-payment.md): fixed.
+- [The signers of lost entries could never be removed](bugs/last-holder-cannot-be-removed.md): fixed.
+- [A key revocation that waited at a crashed node revoked the member's next key](bugs/late-revocation-revokes-new-key.md): fixed.
+- [2,000 concurrent small lists of one token got 429](bugs/many-small-lists-refused.md): fixed.
+- [A node of 0.4.0 records the new command's stated IDs as derived](bugs/old-node-refuses-separate-payment.md): fixed.
+- [An old proposal reverted a later suspension](bugs/old-proposal-reverts-suspension.md): fixed.
+- [One token's bulk requests caused 429 for another token](bugs/one-token-takes-member-capacity.md): fixed.
+- [A paid transfer had an unknown outcome although its creditor could prove it](bugs/outcome-unknown-forever.md): fixed.
+- [An override by root left files that the service could not read](bugs/override-as-root-stops-node.md): fixed.
+- [The ledger never resumed if the newest backup had pruned past the others](bugs/pruned-newest-backup-blocks-recovery.md): fixed.
+- [A stolen token's reserved transfer paid after the token's revocation](bugs/reserved-transfer-pays-after-revocation.md): fixed.
+- [A paid ID got a rejection with a retry ID](bugs/reused-id-reports-last-use.md): fixed.
+- [Timeouts by `settle_by` starve all other timeouts](bugs/settle-by-timeouts-starve-policy-timeouts.md): fixed.
+- [A thief used up the member's updates, and the runbook then stopped its payments](bugs/thief-uses-up-key-updates.md): fixed.
+- [A token that only a stopped node knew could not be revoked](bugs/unknown-token-cannot-be-revoked.md): fixed.
+- [A returning secondary hid a forgotten approval from its approver's revocation](bugs/returning-secondary-hides-forgotten-approval.md): fixed.
+- [An unknown name got 503 at a healthy member that had no named token](bugs/unknown-name-gets-503-without-tokens.md): fixed.
+- [An unpaired quote in a title changed a memo that 0.4.0 had paid](bugs/title-quote-changes-released-memo.md): fixed.
+- [After an admission, a paid message was refused as changed, or paid again](bugs/admission-changes-paid-message.md): fixed.
+- [The advised links were too slow for transfers of 2 KB](bugs/advised-links-too-slow-for-2-kb.md): fixed.
+- [After a failover, `after` overtook the rows before a final row](bugs/after-final-row-loses-order.md): fixed.
+- [An appended row was rejected as a duplicate of its own file's pending row](bugs/appended-equal-row-is-rejected.md): fixed.
+- [An approver's revocation missed a payment whose approval had expired](bugs/approval-expiry-hides-reserved-transfer.md): fixed.
+- [The scope that a limited token needed for decisions also approved payments](bugs/approve-scope-grants-approvals.md): fixed.
+- [The rerun of a file failed a check that its first run had passed](bugs/approved-rows-count-as-repeated-file.md): fixed.
+- [An approver's revocation succeeded while a cut-off node held its approval](bugs/approver-revocation-misses-cut-off-node.md): fixed.
+- [A signer that bridges a partition could delay the resumption](bugs/bridging-signer-raises-delay-bound.md): does not show.
+- [The filler of a lying third could use up the admission window](bugs/byzantine-filler-fills-admission-window.md): does not show.
+- [Forced view changes could delay finality](bugs/byzantine-signer-forces-view-changes.md): does not show.
+- [Repeated cancellations used up a transaction's retries](bugs/cancellation-uses-up-retries.md): fixed.
+- [Readers of the clock queued at one mutex under load](bugs/clock-readers-form-a-convoy.md): fixed.
+- [At a closing, a member behind the others' retention never obtained its last entries](bugs/closing-strands-member-behind-pruning.md): fixed.
+- [A signer with a right clock could not join signers that had started late](bugs/corrected-clocks-leave-ledger-time-late.md): fixed.
+- [After a loss of every data disk, a newer creator or approver made payments fail with FF01](bugs/creator-after-total-loss-gives-ff01.md): fixed.
+- [A small paid file paid again inside a larger export](bugs/cumulative-export-pays-twice.md): fixed.
+- [A lasting gap in the history stopped every refund of a daily limit](bugs/daily-limit-refund-waits-for-gap.md): fixed.
+- [Datagram acknowledgments kept a dead TCP connection open](bugs/datagrams-hide-dead-tcp-connection.md): fixed.
+- [Demotions of the last live producers stopped the ledger for good](bugs/demoted-producers-stall-ledger.md): fixed.
+- [Release 0.4.0 ignored the watermark of this release](bugs/downgrade-ignores-vote-watermark.md): fixed.
+- [After a downgrade, the watermark named the wrong vote log](bugs/downgrade-keeps-watermark-id.md): fixed.
+- [Release 0.4.0 pruned unarchived entries of this release's directory](bugs/downgrade-prunes-unarchived-entries.md): fixed.
+- [A token that had expired 7 days ago crashed a node of a member with a secondary](bugs/expired-token-crashes-node.md): fixed.
+- [After 10,000 tokens, a member could never create another](bugs/expired-tokens-block-token-creation.md): fixed.
+- [Faulty keepers alone could make the holders delete a segment](bugs/faulty-keepers-confirm-segment.md): fixed.
+- [A faulty node without a role had an old ID paid again](bugs/faulty-node-pays-old-id-again.md): fixed.
+- [A row whose memo was lost was paid again](bugs/file-with-lost-memo-pays-twice.md): fixed.
+- [One member's rows can evict another's fingerprints](bugs/fingerprint-eviction-rejects-rows.md): fixed.
+- [A forgotten descendant's reserved transfer outlasted its creator's revocation](bugs/forgotten-descendant-reservation-pays.md): fixed.
+- [A return missed a payment of release 0.1.0](bugs/format-1-memo-misses-returns.md): fixed.
+- [A former issuer's money cannot be redeemed](bugs/former-issuer-money-is-unredeemable.md): fixed.
+- [With half of the producers down, transfers of 2 KB waited ever longer, and none was refused](bugs/half-of-producers-down-collapses.md): fixed.
+- [HAProxy took a healthy node with a slow TLS handshake for down](bugs/haproxy-marks-healthy-tls-node-down.md): fixed.
+- [HAProxy redispatched a refused connection to the same node](bugs/haproxy-redispatches-to-dead-node.md): fixed.
+- [HAProxy resolved the nodes' names only at its start](bugs/haproxy-resolves-names-only-at-start.md): fixed.
+- [A lying third on long paths took 13.3 s at 400 nodes](bugs/harsh-byzantine-exceeds-12-s.md): does not show.
+- [A file that waited for an equal row gave up before that row was final](bugs/held-file-gives-up-early.md): fixed.
+- [A file that waited at its second row let a concurrent export pay the first row again](bugs/held-file-lets-export-pay-first-row.md): fixed.
+- [A throttled message got 503, and its valid payment was rejected at the secondary node](bugs/held-message-gets-503.md): fixed.
+- [With twice as many signers as producers, packet loss demoted honest producers](bugs/honest-producers-get-demoted.md): fixed.
+- [One idle connection made the signers finalize below the newest backup](bugs/idle-session-hides-newest-backup.md): fixed.
+- [A node with a full disk could not start if it kept a later archive segment, but not the first](bugs/keeper-of-later-segment-cannot-start.md): fixed.
+- [A keeper that relayed the samples counted toward a deletion](bugs/keeper-sample-proves-no-storage.md): fixed.
+- [A key replacement of version 2 reverted a voted one](bugs/key-replacement-reverts-voted-one.md): fixed.
+- [A rerun at a lagging node reported a paid row as new](bugs/lagging-rerun-reports-new-payment.md): fixed.
+- [The signers of lost entries could never be removed](bugs/last-holder-cannot-be-removed.md): fixed.
+- [A token from a node of release 0.4.0 outlived the revocation of its creator](bugs/late-descendant-of-old-node-pays.md): fixed.
+- [A key revocation that waited at a crashed node revoked the member's next key](bugs/late-revocation-revokes-new-key.md): fixed.
+- [The signers finalized below the newest backup if a governance change preceded it](bugs/later-epoch-backup-is-forked.md): fixed.
+- [Seven smaller defects of messages, dry runs and the Go client](bugs/leads-on-files-and-own-nodes.md): fixed.
+- [One lost memo key refused every later return by reference](bugs/lost-memo-key-blocks-returns-by-reference.md): fixed.
+- [2,000 concurrent small lists of one token got 429](bugs/many-small-lists-refused.md): fixed.
+- [A full duplicate window with a backlog was said to exceed 2 GiB](bugs/memory-exceeds-limit-with-full-window.md): does not show.
+- [Near liars could capture every resend](bugs/near-faulty-producers-capture-resends.md): does not show.
+- [network-change-is-slow](bugs/network-change-is-slow.md): fixed.
+- [A new payment key left a cancellation of the administration key pending for an hour](bugs/new-key-strands-cancellation.md): fixed.
+- [A node of 0.4.0 records the new command's stated IDs as derived](bugs/old-node-refuses-separate-payment.md): fixed.
+- [Upgraded signers excluded every chain of the producers of release 0.4.0](bugs/old-producers-stall-upgraded-signers.md): fixed.
+- [An old proposal reverted a later suspension](bugs/old-proposal-reverts-suspension.md): fixed.
+- [One token's bulk requests caused 429 for another token](bugs/one-token-takes-member-capacity.md): fixed.
+- [Damage to the history outside the archive stayed unnoticed](bugs/only-archive-is-scanned.md): fixed.
+- [A paid transfer had an unknown outcome although its creditor could prove it](bugs/outcome-unknown-forever.md): fixed.
+- [An override by root left files that the service could not read](bugs/override-as-root-stops-node.md): fixed.
+- [A limited token needed the power to approve in order to recall its own old payment](bugs/own-old-payment-needs-approve.md): fixed.
+- [A file's own equal row hid the payment of a row whose ID was replaced](bugs/own-row-hides-replaced-id.md): fixed.
+- [A message that had paid 1,238 transactions got a refusal without doubt](bugs/partly-paid-message-is-final-refusal.md): fixed.
+- [A pacs.008 of one transaction paid twice under a new UETR while it was pending](bugs/pending-message-with-new-uetr-pays-twice.md): fixed.
+- [The ledger never resumed if the newest backup had pruned past the others](bugs/pruned-newest-backup-blocks-recovery.md): fixed.
+- [A receipt gained an amount when its currency was added](bugs/receipt-amount-changes-with-currency.md): fixed.
+- [A row was reported as refused, and paid later](bugs/refused-row-may-still-pay.md): fixed.
+- [One equal row refused another client's whole bulk request](bugs/released-command-check-is-heuristic.md): fixed.
+- [A removed member's transfer stayed `pending` after its backfill](bugs/removed-member-transfer-stays-pending.md): fixed.
+- [With a current epochs file, a removed member's node refused all reads](bugs/removed-member-with-later-epochs-file.md): fixed.
+- [A removed member with a secondary got 503 for every revocation, forever](bugs/removed-member-with-secondary-cannot-revoke.md): fixed.
+- [The removal of a lost node let an approver's revocation succeed while its counter leg could pay](bugs/removed-node-hides-approval.md): fixed.
+- [A secondary that was registered again stayed `syncing` while it held its old key](bugs/reregistered-secondary-stays-syncing.md): fixed.
+- [The pacs.008 of a reserved transfer equaled that of a paid one](bugs/reserved-message-looks-paid.md): fixed.
+- [A stolen token's reserved transfer paid after the token's revocation](bugs/reserved-transfer-pays-after-revocation.md): fixed.
+- [A message that was resent with a new creation time could never use its approval](bugs/restamped-message-loses-approval.md): fixed.
+- [The camt.053 of a retried CSV row had another UETR](bugs/retried-row-loses-uetr.md): fixed.
+- [A node that had missed a change of the whole committee needed 125 s](bugs/return-after-committee-change-is-slow.md): does not show.
+- [A returning secondary hid a forgotten approval from its approver's revocation](bugs/returning-secondary-hides-forgotten-approval.md): fixed.
+- [A paid ID got a rejection with a retry ID](bugs/reused-id-reports-last-use.md): fixed.
+- [The signers finalized below the newest backup if its member had rotated its identity key](bugs/rotated-identity-backup-is-forked.md): fixed.
+- [After the signers had rotated their keys, a removed member never learned its last outcomes](bugs/rotation-strands-removed-member.md): fixed.
+- [Timeouts by `settle_by` starve all other timeouts](bugs/settle-by-timeouts-starve-policy-timeouts.md): fixed.
+- [The search for a snapshot hid why restored signers did not vote](bugs/snapshot-search-hides-ended-epoch.md): fixed.
+- [The console of a secondary showed no payments in a stall](bugs/stalled-secondary-shows-nothing.md): intended.
+- [A stream with a tentative event stayed at a node that was not current](bugs/stream-stays-at-stale-node.md): fixed.
+- [A node passed memos that a running counterparty had](bugs/surviving-memo-is-dropped.md): fixed.
+- [A thief used up the member's updates, and the runbook then stopped its payments](bugs/thief-uses-up-key-updates.md): fixed.
+- [An unpaired quote in a title changed a memo that 0.4.0 had paid](bugs/title-quote-changes-released-memo.md): fixed.
+- [After a loss of every data disk, a newer token's payments were rejected with FF01](bugs/token-after-total-loss-gets-ff01.md): fixed.
+- [After a loss of every disk, the pruned entries were lost although the manual asked for no backup of them](bugs/total-loss-destroys-archived-entries.md): the manual now asks for a copy.
+- [Two apparent majorities could stall finality](bugs/two-majorities-stall.md): does not show.
+- [An unknown name got 503 at a healthy member that had no named token](bugs/unknown-name-gets-503-without-tokens.md): fixed.
+- [A token that only a stopped node knew could not be revoked](bugs/unknown-token-cannot-be-revoked.md): fixed.
+- [An altered backup without a signature was said to pass verification](bugs/unsigned-backup-hides-alterations.md): does not show.
 
 ### Defects in tests
 
@@ -963,3 +1100,4 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [Flaky tests of the API, the transport and the snapshots](bugs/flaky-tests-services.md): found by repetition, suspensions and injected delays; fixed.
 - [Flaky tests of the node package](bugs/flaky-tests-node.md): five wrong premises, and no wrong answer of the product; fixed.
 - [Flaky tests of the commands and of real processes](bugs/flaky-tests-processes.md): a report that did not decode, an aging fake ledger, slow health checks and a date; fixed.
+- [A test on real packets failed on an overloaded machine](bugs/packet-test-fails-under-load.md): isolated in CI.
