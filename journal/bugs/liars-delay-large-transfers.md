@@ -14,6 +14,8 @@ With memos of 200 bytes, seed 2 took up to 8.1 s without a refusal. A crashed th
 
 **Why no test showed it.** The tests of attacks use a `Scenario`, which simulates 100 padded transfers per second, and most of them bound only the p99.
 
-**Cause.** Not traced. One candidate: a block's growth counts the blocks in its anchor's past, so the limit [falls to its base while finality lags](half-of-producers-down-collapses.md).
+**Cause.** The refusals beside `boundary-listed` are those of admission ("the nodes are saturated"), and not of a quota. The delay was not traced.
+
+**What failed.** A [growth window](half-of-producers-down-collapses.md) of 12 s instead of 5 s beyond one rotation left 13.8 s and 2,100 refusals.
 
 **Test.** `TestLiarsBesideAFullLoadOfLargeMemosStillMissThePromise`.
