@@ -30,6 +30,7 @@ func newWatermark(tokensDirectory string, genesisHash protocol.Hash) *votelog.Wa
 func (n *node) openVoteLog() (*votelog.Log, votelog.Contents, error) {
 	if n.TokensDirectory != "" {
 		n.watermark = newWatermark(n.TokensDirectory, n.network.GenesisHash)
+		n.watermark.IsSharedWithEarlierRelease = n.isMigrationDeferred
 	}
 	log, contents, err := votelog.OpenWithWatermark(n.fileSystem.Unwrap(), n.getPath(votesDirectoryName), n.watermark)
 	if err != nil {

@@ -64,6 +64,10 @@ func (l *Log) FlagCopy(contents *Contents, flagRecords [][]byte) (isCopy bool, e
 			return isCopy, err
 		}
 	}
+	if l.identity.isPending && l.watermark.IsSharedWithEarlierRelease {
+		l.ownsWatermark = false // The first vote claims it.
+		return isCopy, nil
+	}
 	if l.identity.isPending { // Also after a crash has interrupted claimWatermark.
 		return isCopy, l.claimWatermark()
 	}

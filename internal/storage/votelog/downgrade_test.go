@@ -81,3 +81,20 @@ func TestLogOfThisReleasesInitStaysLatestAfterVotesOfRelease4(t *testing.T) {
 	host.writeRelease4Vote("votes")
 	require.True(t, host.startSigner("votes", true))
 }
+
+func TestLogStaysLatestAfterReadOnlyStartsBetweenVotesOfAnEarlierRelease(t *testing.T) {
+	host := signerHost{t, t.TempDir()}
+	for range 2 {
+		host.writeRelease4Vote("votes")
+		watermark := NewWatermark(vfs.Default, host.getPath("watermark"), protocol.Hash{1})
+		watermark.IsSharedWithEarlierRelease = true
+		log, contents, err := OpenWithWatermark(vfs.Default, host.getPath("votes"), watermark)
+		require.NoError(t, err)
+		require.NoError(t, contents.Corruption)
+		isCopy, err := log.FlagCopy(&contents, [][]byte{{0}})
+		require.NoError(t, errors.Join(err, log.Close()))
+		require.False(t, isCopy)
+	}
+	host.writeRelease4Vote("votes")
+	require.True(t, host.startSigner("votes", true))
+}

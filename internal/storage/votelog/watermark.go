@@ -30,6 +30,9 @@ const sectorSizeBytes = 512
 type Watermark struct {
 	// IsVoteRecord selects the records that need the watermark to name their log. Nil selects all.
 	IsVoteRecord func(record []byte) bool
+	// IsSharedWithEarlierRelease is set while an earlier release can still vote with the log. That release erases the log's ID
+	// from the watermark, so FlagCopy leaves the identity pending.
+	IsSharedWithEarlierRelease bool
 
 	fs          vfs.FS
 	path        string
