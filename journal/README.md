@@ -263,6 +263,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [The testers' reproducers on release 0.4.0](reviews/reproducers-on-version-4.md): no double payment, loss or wrong answer in 201 scripts; on TCP with loss, a crashed third is slower than in 0.3.0.
 - [Leads on release 0.4.0](reviews/leads-on-release-0-4-0.md): unconfirmed leads, what held, and the bugs that need protocol version 5. *Release 0.4.0.*
 - [Review of the restored tests](reviews/restored-tests.md): which weakened tests are as strict as before.
+- [Leads around protocol version 5](reviews/leads-on-version-5.md): what held, and the untried leads.
 
 ## Bugs
 
@@ -324,6 +325,8 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [A faulty producer can pay an ID again that version 3 paid ahead of its time](bugs/version-3-future-id-pays-again.md): open, or partly fixed.
 - [On an upgraded ledger, a wiped node pays nothing until it has all history from before version 4](bugs/wiped-node-waits-for-old-history.md): open, or partly fixed.
 - [Keepers that withheld their confirmations filled the disks of nodes on "share"](bugs/withheld-confirmations-fill-disks.md): open, or partly fixed.
+- [A lying third exceeds 12 s at the full load of large transfers](bugs/liars-delay-large-transfers.md): open, or partly fixed.
+- [A removed member's stream repeats its expiries](bugs/removed-member-repeats-expiry-events.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 
@@ -1090,6 +1093,7 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [An unknown name got 503 at a healthy member that had no named token](bugs/unknown-name-gets-503-without-tokens.md): fixed.
 - [A token that only a stopped node knew could not be revoked](bugs/unknown-token-cannot-be-revoked.md): fixed.
 - [An altered backup without a signature was said to pass verification](bugs/unsigned-backup-hides-alterations.md): does not show.
+- [A read-only start made an intact vote log look outdated](bugs/read-only-start-outdates-vote-log.md): fixed.
 
 ### Defects in tests
 

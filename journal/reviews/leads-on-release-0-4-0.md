@@ -91,28 +91,4 @@ Not run from the earlier lists: the cancellation that shortens a row's expiry, `
 - `check_long_requests.py`: 56 waits and streams of 130 s, over TLS and cleartext, HTTP/1.1 and HTTP/2.
 - `SubmitMessage` with `RetriesRejected` reported no `RJCT` when the primary failed with the pending retry.
 
-## Rules that wait for protocol version 5
-
-Each of these files has a passage on the rule that its bug needs, if any.
-
-- [blocked-udp-with-loss](../bugs/blocked-udp-with-loss.md)
-- [cancelled-marker-has-two-outcomes](../bugs/cancelled-marker-has-two-outcomes.md)
-- [evicted-total-permits-excess-return](../bugs/evicted-total-permits-excess-return.md)
-- [faulty-node-pays-old-id-again](../bugs/faulty-node-pays-old-id-again.md)
-- [fingerprint-eviction-rejects-rows](../bugs/fingerprint-eviction-rejects-rows.md)
-- [forgotten-descendant-pays](../bugs/forgotten-descendant-pays.md)
-- [former-issuer-money-is-unredeemable](../bugs/former-issuer-money-is-unredeemable.md)
-- [half-of-producers-down-collapses](../bugs/half-of-producers-down-collapses.md)
-- [keyless-node-revocation-has-no-fence](../bugs/keyless-node-revocation-has-no-fence.md)
-- [large-payloads-block-audit-export](../bugs/large-payloads-block-audit-export.md)
-- [late-revocation-revokes-new-key](../bugs/late-revocation-revokes-new-key.md)
-- [lying-signers-hold-most-producers](../bugs/lying-signers-hold-most-producers.md)
-- [new-secondary-misses-descendant](../bugs/new-secondary-misses-descendant.md)
-- [old-proposal-reverts-suspension](../bugs/old-proposal-reverts-suspension.md)
-- [pending-without-payment-key](../bugs/pending-without-payment-key.md)
-- [reserved-transfer-pays-after-revocation](../bugs/reserved-transfer-pays-after-revocation.md)
-- [reused-id-reports-last-use](../bugs/reused-id-reports-last-use.md)
-- [revoked-approver-approval-pays](../bugs/revoked-approver-approval-pays.md)
-- [settle-by-timeouts-starve-policy-timeouts](../bugs/settle-by-timeouts-starve-policy-timeouts.md)
-- [thief-uses-up-key-updates](../bugs/thief-uses-up-key-updates.md)
-- [version-3-transfer-resembles-row](../bugs/version-3-transfer-resembles-row.md)
+The rules that these bugs needed are in [protocol version 5](../decisions/governance/version-5-design.md).
