@@ -73,12 +73,9 @@ func (t *recordTable) hasPendingEqualRow(fingerprint protocol.Fingerprint) bool 
 	return slices.ContainsFunc(t.statedRows[fingerprint.Digest], func(row originCount) bool { return row.origin != fingerprint.Origin })
 }
 
-// postponeHeldFiles postpones s from the first row of each file that has a prepared row which must wait for an equal one. A row
+// postponeHeldFiles postpones s from the first row of each file that has a prepared row which checkEqualRows refuses. A row
 // that was paid ahead of its file would pass as a separate payment in a concurrent export of that file.
-func (t *recordTable) postponeHeldFiles(s *Submission) {
-	if len(t.statedRows) == 0 {
-		return
-	}
+func (m *Machine) postponeHeldFiles(s *Submission) {
 	firstIndexes := map[protocol.Origin]int{}
 	for index, result := range s.Results[:s.preparedCount] {
 		if result.Err != nil {
@@ -92,8 +89,10 @@ func (t *recordTable) postponeHeldFiles(s *Submission) {
 		if !isListed {
 			firstIndex, firstIndexes[fingerprint.Origin] = index, index
 		}
-		isHeld := !fingerprint.AllowsEqual && t.hasPendingEqualRow(fingerprint) && t.records[result.Operation.GetKey()] == nil
-		if isHeld && (s.Postponement.Err == nil || firstIndex < s.Postponement.Index) {
+		if (s.Postponement.Err != nil && firstIndex >= s.Postponement.Index) || m.table.checkEqualRows(result.Operation) == nil {
+			continue
+		}
+		if _, isAttempt := m.ids.classifyRequest(result.Operation, false); isAttempt { // A repeat gets its state, whatever it equals.
 			s.Postponement = Postponement{Index: firstIndex, Err: EqualRowError{}}
 		}
 	}

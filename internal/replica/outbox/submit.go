@@ -130,7 +130,7 @@ func (s *Submission) selectMemoForm(operation protocol.Operation) protocol.Opera
 func (m *Machine) AdmitRows(s *Submission) {
 	start := s.admittedCount
 	if start == 0 && s.request != nil {
-		m.table.postponeHeldFiles(s)
+		m.postponeHeldFiles(s)
 	}
 	for ; s.admittedCount < s.preparedCount; s.admittedCount++ {
 		result := &s.Results[s.admittedCount]

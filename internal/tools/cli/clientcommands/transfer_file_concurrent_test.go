@@ -1,6 +1,7 @@
 package clientcommands_test
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -40,6 +41,32 @@ func TestExportStoresNoRowBeforeOneThatItsFirstFileHasPaidSinceTheCheck(t *testi
 	ledger := startLedger(t, 1)
 	runFile(t, newExportCommand(t, "1 2 3 4 5 6")+" --no-wait")
 	require.Equal(t, "unsent refused/AM05 refused/AM05 unsent", formatStatuses(runDuringStall(t, ledger, newExportCommand(t, "10 1 2 11"))))
+	expectOutput(t, "account usd", "Balance: 999979.00 USD")
+}
+
+// callbackReader is an empty reader that calls its function.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestExportStoresNoRowBeforeOneThatItsFirstFileHasPaidDuringTheUpload(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	firstFile := runFile(t, newExportCommand(t, "1 2 3 4 5 6")+" --no-wait")
+	finalizeFirstFile := sync.OnceFunc(func() {
+		ledger.StartFinalizingWithHeartbeat()
+		ledger.WaitUntilStatus(ledger.Nodes[0], firstFile[5].ID, client.StatusFinal)
+	})
+	startProxy(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/v1/transfers/bulk" { // The node checks the first rows before it reads the last byte.
+			request.Body = io.NopCloser(io.MultiReader(io.LimitReader(request.Body, request.ContentLength-1), callbackReader(finalizeFirstFile), request.Body))
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	require.Equal(t, "unsent refused/AM05 refused/AM05 unsent", formatStatuses(runFile(t, newExportCommand(t, "10 1 2 11"))))
 	expectOutput(t, "account usd", "Balance: 999979.00 USD")
 }
 
