@@ -33,6 +33,12 @@ def enact_proposal(devnet, voter_indexes, *flags):
     require(result.get("outcome") == "enacted", f"the proposal {flags} was not enacted: {result}")
 
 
+def pass_barrier(devnet, index):
+    status, checkpoint = devnet.send_request(index, "/v1/barriers", b"", "POST")
+    require(status == 200, f"node {index}: POST /v1/barriers returned {status}: {checkpoint}")
+    return checkpoint
+
+
 def read_expiries(devnet, node, cursor):
     """Return the IDs of the expiries that arrive within 3 s, and the last cursor."""
     request = urllib.request.Request(f"{devnet.nodes[node]['api_url']}/v1/events?cursor={cursor}", headers={"Authorization": "Bearer " + devnet.nodes[node]["api_token"]})
