@@ -1,6 +1,7 @@
 package forkchoice
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/dag"
@@ -68,7 +69,9 @@ func (s *Selector) FindReady(state State, afterSlot protocol.Slot) (ready *dag.B
 	state.dropOldDescendants(closedSlot, bests[0])
 	for {
 		round := s.schedule.GetRound(closedSlot + 1)
-		best := s.findBestUpTo(state, round.LastSlot, bests[len(bests)-1], getScore, isUsable)
+		// Peers changes concurrently, so a producer that connects can make the previous block unusable, and leave no other.
+		previous := bests[len(bests)-1]
+		best := cmp.Or(s.findBestUpTo(state, round.LastSlot, previous, getScore, isUsable), previous)
 		retryAt = s.getDeadline(state, round)
 		if round.LastSlot > currentSlot || (state.Now.Before(retryAt) && !s.isDecided(state, round, best)) {
 			break
