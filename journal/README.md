@@ -327,6 +327,7 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [Keepers that withheld their confirmations filled the disks of nodes on "share"](bugs/withheld-confirmations-fill-disks.md): open, or partly fixed.
 - [A lying third exceeds 12 s at the full load of large transfers](bugs/liars-delay-large-transfers.md): open, or partly fixed.
 - [A removed member's stream repeats its expiries](bugs/removed-member-repeats-expiry-events.md): open, or partly fixed.
+- [The revocation of an unknown name spares the tokens that it created under release 0.4.0](bugs/unknown-name-spares-old-descendant.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 
@@ -1094,6 +1095,8 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [A token that only a stopped node knew could not be revoked](bugs/unknown-token-cannot-be-revoked.md): fixed.
 - [An altered backup without a signature was said to pass verification](bugs/unsigned-backup-hides-alterations.md): does not show.
 - [A read-only start made an intact vote log look outdated](bugs/read-only-start-outdates-vote-log.md): fixed.
+- [A producer that connected during a fork choice crashed the node](bugs/connecting-producer-panics-fork-choice.md): fixed.
+- [A payment that became final during an upload let an export pay the file's first row again](bugs/final-equal-row-lets-export-pay-first-row.md): fixed.
 
 ### Defects in tests
 
