@@ -7,6 +7,7 @@ These are the leads for which they showed no bug, and what held. The leads on 71
 
 A signer on 29b0c28d panicked within a second of its restart from release 0.4.0, under high load. The ledger had four signers, one other of them upgraded, and was about 10 s old.
 Only the bottom frames were kept, which point into `consensus.Core.Advance`. About 350 upgrades and 400 restarts did not repeat it, and two readings of the changes found no cause.
+The [probable cause](../bugs/connecting-producer-panics-fork-choice.md) is older, and is fixed.
 
 ## The core
 
