@@ -97,7 +97,7 @@ func admitCandidate(t *testing.T, operators []*operator) {
 	founders[2].runBlock("export-epochs")
 	founders[2].sendFiles(operators[4:], "genesis.json", "opening-balances.csv", "epochs.json")
 	devnettest.RequireText(t, candidate.runScript(1, "lindqvist init"), "needs --epochs")
-	candidate.runScript(0, `sed 's/127.0.0.1/127.0.0.2/' epochs.json > altered.json`)
+	candidate.runScript(0, `sed 's/127\.0\.0\.1:/127.0.0.2:/' epochs.json > altered.json`)
 	devnettest.RequireText(t, candidate.runScript(1, "lindqvist init --epochs altered.json"), "the certificate names")
 	candidate.runBlock("init --epochs")
 	candidate.startNode()
