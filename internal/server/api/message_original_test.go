@@ -90,12 +90,13 @@ func TestMessageDisclosesNoMoreThanItsTokenMayRead(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, status, identifiers)
 	}
 	_, body := postMessage(r.Nodes[1], "", formatReturnOf(uetr+`<OrgnlIntrBkSttlmAmt Ccy="USD">0</OrgnlIntrBkSttlmAmt>`), authorization...)
-	require.NotContains(t, body, "10.00")
+	const amountPattern = `(^|[^:])10\.00` // A time such as 12:00:10.003 is no amount.
+	require.NotRegexp(t, amountPattern, body)
 	_, body = postMessage(r.Nodes[1], "wait=final", formatReturnOf(uetr), authorization...)
 	require.Contains(t, body, "<TxSts>ACSC")
 	status, body := postMessage(r.Nodes[0], "", formatEditedTransfer(1, "10.00", "1"), createAuthorization(r.debtor)...)
 	require.Equal(t, http.StatusConflict, status)
-	require.NotContains(t, body, "10.00")
+	require.NotRegexp(t, amountPattern, body)
 }
 
 func TestReturnFindsItsOriginalAmongManyWithItsEndToEndID(t *testing.T) {

@@ -108,7 +108,7 @@ func TestTransferToReceiptAndStatement(t *testing.T) {
 	expectError(t, "receipt "+transferID+" --output "+receiptPath, "file exists")
 	expectOutput(t, verify+receiptPath, "Receipt: valid", "Amount: 12.50 USD")
 	expectError(t, "receipt verify --genesis "+receiptPath+" "+receiptPath, "--genesis: decode genesis")
-	altered := strings.Replace(expectOutput(t, "receipt "+transferID), "12.50", "92.50", 1)
+	altered := strings.Replace(expectOutput(t, "receipt "+transferID), `"12.50"`, `"92.50"`, 1)
 	expectError(t, verify+writeFile(t, "altered.json", []byte(altered)), "not a valid receipt")
 }
 
