@@ -14,6 +14,7 @@ const testDeadlineMs = 5000
 
 // countDeadlineViolations checks a reservation with testDeadlineMs that is open until lastOpenMs.
 // One entry follows its timeout, so a version4Position of 3 is an activation after the timeout.
+// With 2, protocol version 3 executes the block at lastOpenMs, and version 4 the timeout.
 func countDeadlineViolations(lastOpenMs, version4Position int64, stalls []interval, checkpoints []checkpointReport) int {
 	ledger := make([]entry, 4)
 	for index, executedAtMs := range []int64{0, lastOpenMs, lastOpenMs + 200, lastOpenMs + 400} {
@@ -33,7 +34,7 @@ func TestOnlyAStallAtTheDeadlineExcusesALateTimeout(t *testing.T) {
 	for _, test := range []struct {
 		stallStartMs, version4Position int64
 		expected                       int
-	}{{testDeadlineMs, 0, 0}, {testDeadlineMs + deadlineErrorMs, 0, 1}, {testDeadlineMs, 3, 1}} {
+	}{{testDeadlineMs, 0, 0}, {testDeadlineMs + deadlineErrorMs, 0, 1}, {testDeadlineMs, 3, 1}, {testDeadlineMs, 2, 1}, {testDeadlineMs, 1, 0}} {
 		stalls := []interval{{time.UnixMilli(test.stallStartMs), time.UnixMilli(stallEndMs)}}
 		require.Equal(t, test.expected, countDeadlineViolations(stallEndMs, test.version4Position, stalls, nil), "%+v", test)
 	}

@@ -130,8 +130,12 @@ func (c *checker) checkTentativeStates() {
 				}
 			case actual.kind == client.EventReservation && actual.getDebtor() == actual.getCreditor():
 				// Its debit, which checkStream requires before it, has ended the tentative event.
-			case actual.kind == client.EventExpiry && actual.hasFinalPosition() && len(announced) > 0 && match < 0: // Only release 0.4.0 announces one.
-				c.assertTrue(actual.position < announced[0].position, connection, "%v is final, but %v was not reversed", actual, announced[0])
+			case actual.kind == client.EventExpiry && actual.hasFinalPosition() && len(announced) > 0 && (match < 0 || !c.hasReleasedNodes):
+				// Only release 0.4.0 announces an expiry, so no other node may end a tentative event with one.
+				c.assertTrue(match < 0 && actual.position < announced[0].position, connection, "%v is final, but %v was not reversed", actual, announced[max(0, match)])
+				if match >= 0 {
+					announced = slices.Delete(announced, match, match+1)
+				}
 			case actual.hasFinalPosition() && len(announced) > 0:
 				c.assertTrue(match == 0 && announced[0].position == actual.position && announced[0].reason == actual.reason,
 					connection, "%v is final, but %v was not reversed", actual, announced[0])

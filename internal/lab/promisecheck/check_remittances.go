@@ -91,20 +91,27 @@ func (c *checker) checkDeadline(transfer *entry, stalls []interval) {
 			lastOpenMs = c.ledger[index-1].executedAtMs
 		}
 	}
-	isVersion4 := c.version4Position <= decision.position
+	assertTimely := func(lastOpenMs, dueAtMs int64) {
+		c.assertTrue(lastOpenMs <= dueAtMs+deadlineErrorMs, nil, "%v was still open %d ms after its deadline, until %v", transfer, lastOpenMs-dueAtMs, decision)
+	}
+	// The rule of each protocol version applies to the blocks that this version executed.
+	if transfer.position < c.version4Position {
+		assertTimely(min(lastOpenMs, c.ledger[c.version4Position-1].executedAtMs), addStalls(deadlineMs, transfer, stalls, 0))
+	}
+	if decision.position >= c.version4Position {
+		// The anchor must be after the deadline, and the stall's last checkpoint may not have reached the producers.
+		assertTimely(lastOpenMs, c.findAnchoredTimeMs(addStalls(deadlineMs, transfer, stalls, deadlineErrorMs)))
+	}
+}
+
+// addStalls extends deadlineMs by each stall in the reservation of transfer that starts before deadlineMs plus anchorLagMs.
+func addStalls(deadlineMs int64, transfer *entry, stalls []interval, anchorLagMs int64) int64 {
 	for _, stall := range stalls {
-		lastAnchorMs := stall.start.UnixMilli()
-		if isVersion4 { // The anchor must be after the deadline, and the stall's last checkpoint may not have reached the producers.
-			lastAnchorMs -= deadlineErrorMs
-		}
-		if lastAnchorMs < deadlineMs && stall.end.Add(faultDelay).UnixMilli() > transfer.executedAtMs {
+		if stall.start.UnixMilli() < deadlineMs+anchorLagMs && stall.end.Add(faultDelay).UnixMilli() > transfer.executedAtMs {
 			deadlineMs += stall.end.Sub(stall.start).Milliseconds()
 		}
 	}
-	if isVersion4 {
-		deadlineMs = c.findAnchoredTimeMs(deadlineMs)
-	}
-	c.assertTrue(lastOpenMs <= deadlineMs+deadlineErrorMs, nil, "%v was still open %d ms after its deadline, until %v", transfer, lastOpenMs-deadlineMs, decision)
+	return deadlineMs
 }
 
 // findAnchoredTimeMs returns the time from which the anchors of new blocks follow deadlineMs: clockError after the first report of a

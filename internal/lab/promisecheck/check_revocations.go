@@ -101,23 +101,24 @@ func (c *checker) checkMarkersWithoutKey() {
 	for member := range c.rotationSizes {
 		revocation, rotation := c.findKeylessRange(member)
 		// From protocol version 4 on, which has no markers, only a registered key ends an attempt.
-		if revocation == nil || c.version4Position < rotation.position {
+		if revocation == nil || c.version4Position <= revocation.position {
 			continue
 		}
-		hasMarker := slices.ContainsFunc(c.ledger[revocation.position:rotation.position], func(item entry) bool {
+		endPosition := min(rotation.position, c.version4Position)
+		hasMarker := slices.ContainsFunc(c.ledger[revocation.position:endPosition], func(item entry) bool {
 			// The revoked key signs until the end of its epoch.
 			return item.isExpiryMarker && item.getDebtor() == revocation.getDebtor() && item.executedAtMs > revocation.executedAtMs+keyRevocationAttemptLifetime.Milliseconds()
 		})
 		for index := range c.responses {
 			if item := &c.responses[index]; c.getMember(item.node) == member && c.isMarkerDue(item, revocation, rotation) {
-				c.assertTrue(hasMarker, item.origin, "%v got no expiry marker before the key rotation at position %d", &item.state, rotation.position)
+				c.assertTrue(hasMarker, item.origin, "%v got no expiry marker before the key rotation or activation at position %d", &item.state, endPosition)
 			}
 		}
 	}
 }
 
 // isMarkerDue reports whether item acknowledged an attempt that expired unpaid after revocation, and its node then
-// ran for maxMarkerDelay before rotation.
+// ran for maxMarkerDelay before rotation and before the activation of protocol version 4.
 func (c *checker) isMarkerDue(item *response, revocation, rotation *entry) bool {
 	isUnpaid := item.isAcknowledged() && item.state.status == client.StatusPending && c.entriesByID[item.request.id] == nil
 	expiresAt := time.UnixMilli(item.state.expiresAtMs)
@@ -129,6 +130,6 @@ func (c *checker) isMarkerDue(item *response, revocation, rotation *entry) bool 
 		return downtime.start.Before(deadline.Add(clockError)) && downtime.start.Add(faultDelay).After(item.sentAt)
 	})
 	return !wasDown && slices.ContainsFunc(c.checkpointsByNode[item.node], func(checkpoint checkpointReport) bool {
-		return checkpoint.IsCurrent && checkpoint.Time.After(deadline) && int64(checkpoint.LedgerSize) <= rotation.position
+		return checkpoint.IsCurrent && checkpoint.Time.After(deadline) && int64(checkpoint.LedgerSize) <= min(rotation.position, c.version4Position-1)
 	})
 }

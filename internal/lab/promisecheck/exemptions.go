@@ -40,10 +40,18 @@ func (c *checker) isBeforeProvenEpoch(refusal *response) bool {
 
 // isUndecodedBulkRequest reports whether a saturated node refused a bulk request before it read the IDs (docs/architecture.md, Overload).
 // The request must have waited for CPU time, or the node must have refused new work of another request at that time.
+// A saturated node still serves each member's share, so it must also have acknowledged a submission around that time.
 func (c *checker) isUndecodedBulkRequest(refusal *response) bool {
 	path, _, _ := strings.Cut(refusal.path, "?")
 	isBulk := strings.HasSuffix(path, "/bulk") || strings.HasSuffix(path, "/concurrent")
 	if !isBulk || !refusal.hasCode(client.CodeOverloaded) || !refusal.problem.IsRetryable {
+		return false
+	}
+	isServing := slices.ContainsFunc(c.responses, func(other response) bool {
+		return other.node == refusal.node && other.isAcknowledged() &&
+			other.receivedAt.After(refusal.sentAt.Add(-maxSaturationDistance)) && other.sentAt.Before(refusal.receivedAt.Add(maxSaturationDistance))
+	})
+	if !isServing {
 		return false
 	}
 	if strings.Contains(refusal.problem.Detail, "CPU time") {

@@ -87,12 +87,14 @@ func TestOutdatedSignatureNeedsAnExpiredBatchUnderAChangedKey(t *testing.T) {
 func TestFinalRepeatMayBeRefusedOnlyInAnUndecodedBulkRequest(t *testing.T) {
 	requireNarrowExemption(t, (*checker).checkIDs, func() *record {
 		r := newCorrectRecord()
+		r.responses[expiredResponse].origin = newOrigin(0, 8) // The node serves this request beside the refusal.
 		repeat := appendRepeat(r, paidResponse)
 		repeat.path, repeat.state = "/v1/transfers/bulk"+waitQuery, state{}
 		repeat.problem = &client.Problem{Code: client.CodeOverloaded, IsRetryable: true, Detail: "the request got no CPU time within 2s"}
 		repeat.receivedAt = repeat.sentAt.Add(minCPUWait)
 		return r
 	}, map[string]func(*record){
+		"nothing served": func(r *record) { r.responses[expiredResponse].origin = newOrigin(0, 4) },
 		"no wait":        func(r *record) { getLastResponse(r).receivedAt = getLastResponse(r).sentAt },
 		"not retryable":  func(r *record) { getLastResponse(r).problem.IsRetryable = false },
 		"another code":   func(r *record) { getLastResponse(r).problem.Code = client.CodeStalled },
@@ -105,14 +107,16 @@ func TestFinalRepeatMayBeRefusedOnlyInAnUndecodedBulkRequest(t *testing.T) {
 
 func TestFairShareExcusesARefusedRepeatOnlyBesideRefusedNewWork(t *testing.T) {
 	for name, edit := range map[string]func(r *record, other *response){
-		"explained":     func(*record, *response) {},
-		"other node":    func(_ *record, other *response) { other.node++ },
-		"other time":    func(_ *record, other *response) { other.origin = newOrigin(other.node, 20) },
-		"same request":  func(r *record, other *response) { other.origin = getLastResponse(r).origin },
-		"other refusal": func(_ *record, other *response) { replaceWithProblem(other, client.CodeStalled) },
-		"other repeat":  func(r *record, other *response) { other.request = getLastResponse(r).request },
+		"explained":      func(*record, *response) {},
+		"other node":     func(_ *record, other *response) { other.node++ },
+		"nothing served": func(r *record, _ *response) { r.responses[expiredResponse].node++ },
+		"other time":     func(_ *record, other *response) { other.origin = newOrigin(other.node, 20) },
+		"same request":   func(r *record, other *response) { other.origin = getLastResponse(r).origin },
+		"other refusal":  func(_ *record, other *response) { replaceWithProblem(other, client.CodeStalled) },
+		"other repeat":   func(r *record, other *response) { other.request = getLastResponse(r).request },
 	} {
 		r := newCorrectRecord()
+		r.responses[expiredResponse].origin = newOrigin(0, 8) // The node serves this request beside the refusal.
 		repeat := appendRepeat(r, paidResponse)
 		repeat.path, repeat.state = "/v1/transfers/bulk", state{}
 		repeat.problem = &client.Problem{Code: client.CodeOverloaded, IsRetryable: true, Detail: "this member exceeds its fair share"}
@@ -245,4 +249,35 @@ func TestOutdatedSignatureAllowsOnlyTheExpiryOfABatchFromBeforeTheKeyChange(t *t
 	refused := newRecord()
 	refused.responses[0].problem.Code = client.CodeKeyNotAuthorized
 	require.Equal(t, countViolations(refused, (*checker).checkIDs)-1, countViolations(newRecord(), (*checker).checkIDs))
+}
+
+func TestMarkerIsDueUntilTheActivation(t *testing.T) {
+	for name, test := range map[string]struct {
+		version4Position, checkpointSize int64
+		expected                         int
+	}{
+		"due before the activation": {keylessMarkerPosition, keylessMarkerPosition - 1, 1},
+		"due after the activation":  {keylessMarkerPosition, keylessMarkerPosition, 0},
+		"version 4 from the start":  {0, keylessMarkerPosition, 0},
+	} {
+		r := newRevocationRecord()
+		r.ledger[keylessMarkerPosition].isExpiryMarker, r.checkpoints[0].LedgerSize = false, uint64(test.checkpointSize)
+		c := newChecker(r)
+		c.version4Position = test.version4Position
+		require.Equal(t, test.expected, c.runCheck(promise{check: (*checker).checkMarkersWithoutKey}).ViolationCount, name)
+	}
+}
+
+func TestOnlyAnEarlierReleaseMayEndATentativeEventWithAnExpiry(t *testing.T) {
+	requireNarrowExemption(t, (*checker).checkTentativeStates, func() *record {
+		r := newCorrectRecord()
+		tentative := r.streams[0].events[0]
+		expiry := tentative
+		expiry.kind, expiry.status = client.EventExpiry, client.StatusExpired
+		r.hasReleasedNodes, r.streams[0].events = true, []event{tentative, expiry}
+		return r
+	}, map[string]func(*record){
+		"no earlier release": func(r *record) { r.hasReleasedNodes = false },
+		"another position":   func(r *record) { r.streams[0].events[1].position++ },
+	})
 }

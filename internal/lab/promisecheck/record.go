@@ -191,6 +191,8 @@ type record struct {
 	defaultLifetimeMs  int64
 	// initialVersion is the protocol version at the start of the load.
 	initialVersion uint32
+	// hasReleasedNodes means that the nodes start as an earlier release.
+	hasReleasedNodes bool
 	// retention is every node's history.retention, or 0 if no node prunes.
 	retention time.Duration
 	faults    []labnet.Fault

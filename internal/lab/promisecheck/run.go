@@ -72,6 +72,7 @@ func Run(ctx context.Context, options Options) (_ []Verdict, err error) {
 	r := &recorder{record: record{
 		loadStart: options.LoadStart, faults: spec.Faults, nodeCount: spec.NodeCount + spec.SecondaryCount, memberCount: spec.NodeCount, signerCount: spec.SignerCount,
 		refusesInStall: !spec.DisableStallRefusal, retention: spec.Retention, histories: map[int]*historyReport{}, rotationSizes: map[int]int64{},
+		hasReleasedNodes: spec.ReleasedBinary != "",
 	}}
 	if err := r.selectAccounts(spec); err != nil {
 		return nil, err
