@@ -64,6 +64,7 @@ func listGoReproducers(t *testing.T) []string {
 func TestReadmeNamesEachReproducer(t *testing.T) {
 	names, goNames := listTestedIssues(t), listGoReproducers(t)
 	require.Subset(t, names, goNames)
+	require.ElementsMatch(t, slices.Compact(slices.Sorted(slices.Values(names))), names, "README.md lists a name twice")
 	for _, name := range names {
 		require.True(t, slices.Contains(goNames, name) || findScript(t, name) != "", "%s has no reproducer", name)
 	}

@@ -32,6 +32,29 @@ func findScript(t *testing.T, name string) string {
 	return strings.Join(paths, "")
 }
 
+func TestEachScriptIsAKnownIssueOrListedAsManual(t *testing.T) {
+	const manualListPath = "../reproducers/testdata/manual-scripts.txt"
+	text, err := os.ReadFile(manualListPath)
+	require.NoError(t, err)
+	testedNames := listTestedIssues(t)
+	var manualNames []string
+	for line := range strings.Lines(string(text)) {
+		if name := strings.TrimSpace(line); name != "" && !strings.HasPrefix(name, "#") {
+			require.NotEmpty(t, findScript(t, name), "%s lists %s, which has no script", manualListPath, name)
+			require.False(t, slices.Contains(testedNames, name), "%s lists %s, which README.md names as a tested known issue", manualListPath, name)
+			manualNames = append(manualNames, name)
+		}
+	}
+	paths, err := filepath.Glob("../reproducers/testdata/*/*-*.py") // The names of support modules have no hyphen.
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		if name := strings.TrimSuffix(filepath.Base(path), ".py"); !slices.Contains(testedNames, name) && !slices.Contains(manualNames, name) {
+			t.Errorf("no test runs %s: add %s to the known issues in README.md, or to %s if its bug is fixed", path, name, manualListPath)
+		}
+	}
+}
+
 // runScript returns the exit code and the output of the script at path, and ends every process that it leaves behind.
 func runScript(t *testing.T, path string, environment []string) (exitCode int, output string) {
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
