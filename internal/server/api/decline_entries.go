@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/paymentfile"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
@@ -12,7 +14,11 @@ import (
 )
 
 // From protocol version 4 on, a decline is also a ledger entry, so it holds at every node and outlasts the tokens directory. The entry
-// of a payment is the cancellation of its ID. An offer has another member's ID, so its entry is a token revocation.
+// of a payment is the cancellation of its ID. An offer has another member's ID, so its entry is a token revocation. So is that of a
+// payment whose cancellation the node cannot submit, as without a payment key. A node that can submit it then does.
+
+// declineScanInterval is how often a node searches for the declined payments that it must cancel.
+const declineScanInterval = 500 * time.Millisecond
 
 // publishDecline submits the entry of the declined approval with id. It returns the final state of the payment's ID if that is known
 // within revocationTimeout. Otherwise the token stores of the member's nodes must confirm the decline.
@@ -21,8 +27,7 @@ func (s *submissionService) publishDecline(ctx context.Context, id protocol.Hash
 		return outbox.State{}, false
 	}
 	if s.isOffer(payment) {
-		revocations := s.buildRevocations(s.newRevocationExpiryMs(), []protocol.OperationID{tokenstore.ComputeDeclineID(id)})
-		s.Submissions.Submit(ctx, revocations, outbox.SubmitOptions{})
+		s.Submissions.Submit(ctx, s.buildDeclineEntry(id), outbox.SubmitOptions{})
 		return outbox.State{}, false
 	}
 	known, err := s.findState(payment.GetKey())
@@ -32,7 +37,63 @@ func (s *submissionService) publishDecline(ctx context.Context, id protocol.Hash
 	// The cancellation holds no attempt, since a payment that was never sent is not public.
 	cancellations := []protocol.Operation{*protocol.NewCancellation(payment.GetKey(), 0)}
 	result := s.Submissions.Submit(ctx, cancellations, outbox.SubmitOptions{WaitTimeout: revocationTimeout})[0]
+	if result.Err != nil && ctx.Err() == nil {
+		return s.delegateCancellation(ctx, id, payment.GetKey())
+	}
 	return result.State, result.Err == nil && result.Status.IsTerminal()
+}
+
+func (s *submissionService) buildDeclineEntry(approvalID protocol.Hash) []protocol.Operation {
+	return s.buildRevocations(s.newRevocationExpiryMs(), []protocol.OperationID{tokenstore.ComputeDeclineID(approvalID)})
+}
+
+// delegateCancellation is publishDecline at a node whose outbox has refused the cancellation of key.
+func (s *submissionService) delegateCancellation(ctx context.Context, approvalID protocol.Hash, key protocol.OperationKey) (state outbox.State, isFinal bool) {
+	if approval, err := s.Tokens.FindApproval(approvalID); err != nil || approval.Decision != tokenstore.Declined {
+		return state, false // The revocation of its approver declines nothing.
+	}
+	if _, err := s.finalizeRevocations(ctx, s.buildDeclineEntry(approvalID)); err != nil || !s.canMemberFence() || !s.Tokens.HasPeerWithPaymentKey() {
+		return state, false
+	}
+	isFinal = waitUntil(ctx, revocationTimeout, func() bool {
+		var err error
+		state, err = s.findState(key)
+		return err == nil && state.Status.IsTerminal()
+	})
+	return state, isFinal
+}
+
+// cancelDeclinedPayments submits the cancellations that delegateCancellation has left, here or at another node, until ctx ends.
+func (s *submissionService) cancelDeclinedPayments(ctx context.Context) {
+	for ticks := time.Tick(declineScanInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if s.Tokens.CountTokens() == 0 || !s.canPublishRevocations() || !s.canMemberFence() {
+			continue
+		}
+		if cancellations := s.buildDelegatedCancellations(); len(cancellations) > 0 {
+			s.Submissions.Submit(ctx, cancellations, outbox.SubmitOptions{}) // The next scan repeats a refused one.
+		}
+	}
+}
+
+// buildDelegatedCancellations omits an ID that the node knows, so that no other payment is cancelled.
+func (s *submissionService) buildDelegatedCancellations() (cancellations []protocol.Operation) {
+	for approvalID, key := range s.Tokens.ListDeclinedPayments() {
+		if key.Member != s.Self || s.Store.HasPermanentOutcome(key) || len(cancellations) == maxRepublicationCount {
+			continue
+		}
+		if entry, _ := s.getTokenLedger().FindEntry(tokenstore.ComputeDeclineID(approvalID)); entry == nil || !entry.IsRevocation {
+			continue
+		}
+		if _, err := s.findState(key); client.HasCode(err, client.CodeNotFound) {
+			cancellations = append(cancellations, *protocol.NewCancellation(key, 0))
+		}
+	}
+	return cancellations
 }
 
 // hasEqualContent ignores the header of the message that carried a payment.

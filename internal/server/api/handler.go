@@ -91,7 +91,7 @@ func NewHandler(config Config) *Handler {
 	mux.Handle("/", server.newRouteHandler(route{class: classHealth, ignoresParameters: true, handle: func(writer http.ResponseWriter, request *http.Request) error {
 		return describeUnroutedRequest(mux, writer, request)
 	}}))
-	backgroundTasks := []func(context.Context){server.republishRevocations, server.charges.countUntilCanceled}
+	backgroundTasks := []func(context.Context){server.republishRevocations, server.cancelDeclinedPayments, server.charges.countUntilCanceled}
 	return &Handler{mux, server.httpServer, &server.drain, server.submissionLog, backgroundTasks, server.checkIsAvailable, &server.queryService}
 }
 

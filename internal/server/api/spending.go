@@ -100,11 +100,14 @@ func (s *submissionService) updateLimits(request *http.Request) error {
 	return s.charges.countCharges(request.Context())
 }
 
-// beginApprovedSpending is tokenstore.Store.BeginSpending with the ledger's revocations of the approvers.
+// beginApprovedSpending is tokenstore.Store.BeginSpending with the ledger's declines, and its revocations of the approvers.
 func (s *submissionService) beginApprovedSpending(token *tokenstore.Token, payments []tokenstore.Payment) (*tokenstore.Spending, error) {
 	spending, err := s.Tokens.BeginSpending(token, payments)
 	if err != nil {
 		return nil, err
+	}
+	if err := spending.ApplyLedgerDeclines(s.getTokenLedger()); err != nil {
+		return nil, errors.Join(err, spending.ReleaseHolds())
 	}
 	for _, approver := range spending.ListApprovers() {
 		if err := cmp.Or(s.searchRevocation(approver), s.checkApproverLedger(approver)); err != nil {

@@ -56,8 +56,9 @@ func (n *node) openTokens() error {
 		IsCurrent: func() bool {
 			return n.status.Load() != nil && n.GetStatus().State == client.NodeReady && !n.network.IsFinalityBehind(n.clock.GetTime(), n.state.GetHead().Checkpoint.Slot)
 		},
-		MaxLifetime: time.Duration(n.network.Timing.MaxLifetimeMs) * time.Millisecond,
-		IdentityKey: protocol.NewSigner(n.Keys.Identity).GetPublicKey(),
+		MaxLifetime:   time.Duration(n.network.Timing.MaxLifetimeMs) * time.Millisecond,
+		IdentityKey:   protocol.NewSigner(n.Keys.Identity).GetPublicKey(),
+		HasPaymentKey: n.Keys.hasPaymentKey(),
 		CountRecentNodes: func(ledgerSize uint64, since time.Time) int {
 			return n.state.CountRecentNodes(n.network, n.member, ledgerSize, since)
 		},

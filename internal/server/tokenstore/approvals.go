@@ -134,6 +134,9 @@ func (s *Store) requestApprovalLocked(token *Token, id protocol.Hash, payment Pa
 }
 
 func newDeclinedError(approval Approval) error {
+	if approval.DecidedBy == "" {
+		return fmt.Errorf("%w: the ledger has the decline of %s", ErrApprovalDeclined, approval.ID)
+	}
 	return fmt.Errorf("%w: token %q declined %s", ErrApprovalDeclined, approval.DecidedBy, approval.ID)
 }
 

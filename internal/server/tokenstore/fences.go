@@ -14,7 +14,7 @@ func ComputeFenceID(credential protocol.Credential, finalBlock protocol.Hash) pr
 	return deriveRevocationID(credential.AppendTo(finalBlock.AppendTo([]byte("lindqvist/fence"))))
 }
 
-// ComputeDeclineID returns the ID of the token revocation that records the decline of the offer with approvalID.
+// ComputeDeclineID returns the ID of the token revocation that records the decline of the approval with approvalID.
 func ComputeDeclineID(approvalID protocol.Hash) protocol.OperationID {
 	return deriveRevocationID(approvalID.AppendTo([]byte("lindqvist/offer-decline")))
 }

@@ -18,6 +18,7 @@ type storeReport struct {
 	// RestoreTime is when the sender's store was restored or began.
 	RestoreTime   time.Time
 	ApprovalCount int
+	HasPaymentKey bool `json:",omitzero"`
 }
 
 // peerReport is what the store knows of the exports of another node.
@@ -26,6 +27,7 @@ type peerReport struct {
 	// completionTime is when the last export arrived whole. approvalCount counts the approvals since the last storeReport.
 	completionTime time.Time
 	approvalCount  int
+	hasPaymentKey  bool
 }
 
 func (s *Store) recordExportLocked(sender protocol.PublicKey, part sharedState) {
@@ -35,7 +37,7 @@ func (s *Store) recordExportLocked(sender protocol.PublicKey, part sharedState) 
 		if report.approvalCount == part.Report.ApprovalCount {
 			report.completionTime = s.config.GetTime()
 		}
-		report.restoreTime, report.approvalCount = part.Report.RestoreTime, 0
+		report.restoreTime, report.hasPaymentKey, report.approvalCount = part.Report.RestoreTime, part.Report.HasPaymentKey, 0
 	}
 	s.peerReports[sender] = report
 }

@@ -64,7 +64,7 @@ func (s *Store) ExportState() (encodedParts [][]byte, _ error) {
 	s.ConfirmTime()
 	state := s.captureState()
 	s.mutex.Lock()
-	state.Report = &storeReport{cmp.Or(s.getRestoreTimeLocked(), s.config.GetTime()), len(state.Approvals)}
+	state.Report = &storeReport{cmp.Or(s.getRestoreTimeLocked(), s.config.GetTime()), len(state.Approvals), s.config.HasPaymentKey}
 	s.mutex.Unlock()
 	return s.exportState(state)
 }

@@ -48,6 +48,8 @@ type Config struct {
 	CountRecentNodes func(ledgerSize uint64, since time.Time) int
 	// IdentityKey distinguishes the charges of this node from those of the member's other nodes.
 	IdentityKey protocol.PublicKey
+	// HasPaymentKey tells the member's other nodes that this one can cancel the IDs of their declined payments.
+	HasPaymentKey bool
 	// ListPeers returns the identity keys of the member's other nodes that are not removed.
 	ListPeers func() []protocol.PublicKey
 	// ListFormerPeers, unless nil, returns the identity keys of other nodes that the ledger has removed or replaced at or after since.

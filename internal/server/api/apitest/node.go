@@ -136,7 +136,8 @@ func (l *Ledger) runNode(node *Node) {
 		MaxLifetime: time.Duration(l.network.Timing.MaxLifetimeMs) * time.Millisecond,
 
 		FS: vfs.Default, Directory: node.tokensDirectory, RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
-		IdentityKey: sha256.Sum256([]byte(node.tokensDirectory)),
+		IdentityKey:   sha256.Sum256([]byte(node.tokensDirectory)),
+		HasPaymentKey: !node.LacksPaymentKey,
 		CountRecentNodes: func(ledgerSize uint64, since time.Time) int {
 			return node.store.CountRecentNodes(l.network, member, ledgerSize, since)
 		},
