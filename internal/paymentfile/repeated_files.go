@@ -177,7 +177,7 @@ func (p *Plan) recheckRefusedRows(ctx context.Context) bool {
 	var refused, indexes []int
 	for index := range p.Results {
 		result := &p.Results[index]
-		if isRefused := result.Status == StatusRefused && result.refusalCode == client.CodeEqualPayment; isRefused {
+		if result.isRefusedWith(client.CodeEqualPayment) {
 			refused, indexes = append(refused, index), append(indexes, index)
 		} else if result.Status == StatusUnsent {
 			indexes = append(indexes, index)
@@ -191,10 +191,12 @@ func (p *Plan) recheckRefusedRows(ctx context.Context) bool {
 		return false
 	}
 	for _, index := range refused { // The node also refuses the rows that follow an equal one.
-		p.Results[index].setOperation(&client.Operation{ID: p.Results[index].ID, Status: StatusUnsent})
+		if result := &p.Results[index]; result.Status == StatusRefused { // A row in doubt can be stored at another node.
+			result.setOperation(&client.Operation{ID: result.ID, Status: StatusUnsent})
+		}
 	}
 	for _, payment := range payments {
-		if result := &p.Results[payment.Index]; result.refusalCode == client.CodeEqualPayment {
+		if result := &p.Results[payment.Index]; result.Status == StatusUnsent && result.refusalCode == client.CodeEqualPayment {
 			result.Status, result.Reason, result.ReasonDetail = StatusRefused, "AM05", p.describeEqualPayment(payment)
 		}
 	}

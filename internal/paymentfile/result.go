@@ -56,7 +56,7 @@ type Result struct {
 	storedExpiry time.Time
 	// mayHaveAttempt is set for a refusal that says nothing about the attempts at the member's other nodes.
 	mayHaveAttempt bool
-	// refusalCode is the Problem.Code of the node's refusal.
+	// refusalCode is the Problem.Code of the node's last refusal. Status is StatusUnknown if an earlier submission is in doubt.
 	refusalCode string
 }
 
@@ -113,9 +113,14 @@ func (r *Result) setResponse(response client.Result) {
 	case !isStateKnown:
 		r.IsThrottled = (r.Status == StatusUnsent || r.IsThrottled) && problem != nil && problem.Status == http.StatusTooManyRequests && !problem.IsInDoubt
 		if r.Status = StatusUnknown; problem != nil {
-			r.ReasonDetail = problem.Detail
+			r.ReasonDetail, r.refusalCode = problem.Detail, problem.Code
 		}
 	}
+}
+
+// isRefusedWith reports whether the node's last response for r was a refusal with code, even if an earlier submission is in doubt.
+func (r *Result) isRefusedWith(code string) bool {
+	return (r.Status == StatusRefused || r.Status == StatusUnknown) && r.refusalCode == code
 }
 
 // WriteReport writes the results in the format of the file: CSV, or pacs.002 for pacs.008.

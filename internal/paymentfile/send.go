@@ -248,7 +248,9 @@ func (p *Plan) usesUncoveredAccount(result *Result) bool {
 // conflict, which means that a concurrent run is sending these IDs or these payments in another form.
 func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Options) error {
 	if options.Wait { // Such a request keeps no order if it is split, so it must start no payment that was held back.
-		indexes = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return p.Results[index].Status == StatusRefused })
+		indexes = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
+			return p.Results[index].Status == StatusRefused || p.Results[index].isRefusedWith(client.CodeApprovalRequired)
+		})
 	}
 	if err := ctx.Err(); err != nil || len(indexes) == 0 {
 		return err

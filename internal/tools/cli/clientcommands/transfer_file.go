@@ -224,10 +224,11 @@ func (f *fileFlags) planFile(command *cobra.Command, apiClient *client.Client, d
 }
 
 // isTransientPlanError reports whether a later plan can succeed. For example, a search is unavailable while too many
-// pending transfers match it.
+// pending transfers match it, and the backfill closes a gap in the member's history.
 func isTransientPlanError(err error) bool {
 	problem, isProblem := errors.AsType[*client.Problem](err)
-	return errors.Is(err, paymentfile.ErrNotCurrent) || (isProblem && problem.IsRetryable && problem.Status == http.StatusServiceUnavailable)
+	return errors.Is(err, paymentfile.ErrNotCurrent) || errors.Is(err, paymentfile.ErrMissingHistory) ||
+		(isProblem && problem.IsRetryable && problem.Status == http.StatusServiceUnavailable)
 }
 
 // While a file is planned, the command probes its node every probeInterval, and waits at least minProbeTimeout for the response.
