@@ -13,7 +13,7 @@ A restored backup did the same, and every guard that tests for `syncing` lapsed.
 - The ledger is *continuous*: it has caught up at some time since this data directory was created, restored or copied. Only then does a stall end `syncing`. The file `continuity` keeps that across restarts, with the
   file ID of `votes/`. A directory of an earlier release has none, and counts as continuous if its vote log is intact and its ledger is not empty.
 
-A node whose ledger is not continuous still gets there in a stall, once more than a third of the signers report that they vote and hold no later checkpoint. One of them is honest, and the others are too few for a quorum.
+A node whose ledger is not continuous still gets there in a stall, once [enough signers](lying-signer-confirms-old-ledger.md) report that they vote and hold no later checkpoint.
 
 A second tester (a model) restored a backup and moved the node's intact `votes/` beside it. That looked like a directory of an earlier release, and the node served the backup's balance. So `restore` now writes the file too.
 
@@ -23,7 +23,7 @@ A second tester (a model) restored a backup and moved the node's intact `votes/`
 - The vote log's state alone, as the report suggested. It is intact after `state/` is moved out, and after a signer's recovery that precedes its catch-up. A plain member's log never becomes intact again.
 - No way out. Four tests read a restored backup or an old disk on an isolated node, as an operator would after the network's end. `override-recovery` now permits that, and those tests use it.
 
-**Cost.** A node with a replaced disk refuses reads for a whole stall if it is connected to at most a third of the signers, as a plain member of a large network is. One new file, which earlier releases ignore.
+**Cost.** A node with a replaced disk refuses reads for a whole stall if it is connected to too few signers, as a plain member of a large network is. One new file, which earlier releases ignore.
 Not noticed: a copy of a 0.4.0 directory at its first start with this release, an image of the whole machine, and a rollback in place at a node that does not vote. The runbook forbids old images.
 
-**Tests.** `TestOnlyAContinuousLedgerIsServedAfterARestartWithoutPeers`, `TestEmptyNodeServesAStalledLedgerThatAThirdOfTheSignersConfirm`.
+**Tests.** `TestOnlyAContinuousLedgerIsServedAfterARestartWithoutPeers`, `TestEmptyNodeServesAStalledLedgerThatAQuorumConfirms`.

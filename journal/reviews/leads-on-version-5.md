@@ -12,7 +12,6 @@ The [probable cause](../bugs/connecting-producer-panics-fork-choice.md) is older
 ## The core
 
 - Through a forwarder that lacked CPU time, payments took 29 to 37 s after a partition, against 7 to 8 s on 0.4.0. At 100 to 1,000 Mbit/s on a kernel bridge they took under 5 s. Try a slow link between two regions.
-- `hasLastCheckpointOfStall`, read only: two cut-off signers and one liar of seven may make an empty node serve an old ledger as `stalled`.
 - Two permits serve all handoff sessions, and `handleHandoffFrame` forwards batches of any key without a rate limit.
 - A removal's snapshot is at no snapshot point, so it may name buffered batches whose blocks the removed node lacks.
 - On version 5, seed 15 of 24 of `TestBlocksThatOneRegionLacksKeepThePromisedLatency` settles at a p99 of 4.07 s, above that test's limit of 4 s.

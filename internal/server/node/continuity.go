@@ -99,8 +99,9 @@ func (n *node) restrictOutdatedStatus(now time.Time, status consensus.Status) co
 	return n.describeRemovedStatus(status)
 }
 
-// hasLastCheckpointOfStall reports whether more than a third of the signers vote and hold no later checkpoint than this node.
+// hasLastCheckpointOfStall reports whether every quorum has an honest signer that votes and holds no later checkpoint than this node.
 func (n *node) hasLastCheckpointOfStall(now time.Time) bool {
 	epoch := n.network.GetCurrentEpoch()
-	return n.signerTracker.CountVotersAtOrBefore(now, epoch.Signers, n.state.GetHead().Checkpoint.Slot) > len(epoch.Signers)-epoch.Quorum
+	honestCount := n.signerTracker.CountVotersAtOrBefore(now, epoch.Signers, n.state.GetHead().Checkpoint.Slot) - len(epoch.Signers)/3
+	return honestCount > len(epoch.Signers)-epoch.Quorum
 }

@@ -2,8 +2,10 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -74,17 +77,49 @@ func TestOnlyAContinuousLedgerIsServedAfterARestartWithoutPeers(t *testing.T) {
 	requireSyncing("without state", original)
 }
 
-func TestEmptyNodeServesAStalledLedgerThatAThirdOfTheSignersConfirm(t *testing.T) {
-	testtier.RequireFull(t)
-	t.Parallel()
-	c := startCluster(t, nil)
+// startEmptyNodeInStall cuts the signers off from each other, stops all but voterCount of them, and replaces the plain member's disk.
+// It returns once that node has passed its stall timeout and has a report from each running signer.
+func startEmptyNodeInStall(t *testing.T, voterCount int) *testCluster {
+	linkContext, closeLinks := context.WithCancel(t.Context())
+	defer closeLinks()
+	c := startCluster(t, func(member protocol.MemberIndex, config *Config) {
+		dial := config.Hooks.Dial
+		config.Hooks.Dial = func(ctx context.Context, peer protocol.MemberIndex, address string) (net.Conn, error) {
+			conn, err := dial(ctx, peer, address)
+			if err != nil || member == testPlainMember || peer == testPlainMember {
+				return conn, err
+			}
+			context.AfterFunc(linkContext, func() { _ = conn.Close() })
+			return conn, linkContext.Err()
+		}
+	})
 	config := c.nodes[testPlainMember].config
-	for _, index := range []int{2, 3, testPlainMember} {
-		c.nodes[index].stopNode()
+	closeLinks()
+	for _, running := range c.nodes[voterCount:] {
+		running.stopNode()
 	}
 	config.DataDirectory, config.StallTimeout = t.TempDir(), time.Second
 	c.nodes = []*testNode{c.startNode(testPlainMember, config)}
-	c.waitForStatus("state stalled", func(status client.StatusReport) bool {
-		return status.State == client.NodeStalled && status.Checkpoint.Height > 0
+	c.waitForStatus("the stall timeout and the signers' reports", func(status client.StatusReport) bool {
+		return strings.Contains(status.Reason, "no checkpoint has been finalized") && status.Checkpoint.Height > 0 &&
+			status.Signers.UnknownCount == 0 && len(status.Signers.Failed) == testSignerCount-voterCount
 	})
+	return c
+}
+
+func TestEmptyNodeServesAStalledLedgerThatAQuorumConfirms(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	startEmptyNodeInStall(t, 3).waitForStatus("state stalled", func(status client.StatusReport) bool { return status.State == client.NodeStalled })
+}
+
+// One of the two signers could be Byzantine, and finalize with the two that this node cannot reach.
+func TestEmptyNodeServesNoStalledLedgerThatOnlyHalfOfTheSignersConfirm(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	emptyNode := startEmptyNodeInStall(t, 2).nodes[0]
+	for deadline := time.Now().Add(time.Second); time.Now().Before(deadline); {
+		_, err := emptyNode.GetAccount(t.Context(), emptyNode.config.Member, "usd")
+		require.True(t, client.HasCode(err, client.CodeSyncing), "error %v", err)
+	}
 }
