@@ -44,6 +44,9 @@ type acceptanceModel struct {
 	isVersion3, isVersion4 bool
 	// refundableSlotCount counts the slots since the last stall. In protocol version 3, a stall returns up to maxAnchorAgeSlots of them.
 	refundableSlotCount int
+	isVersion5          bool
+	// anchorSlot is the highest anchor of a block that ended with an open reservation. It stays 0 before protocol version 5.
+	anchorSlot protocol.Slot
 }
 
 func (m acceptanceModel) cloneModel() *acceptanceModel {
@@ -51,9 +54,13 @@ func (m acceptanceModel) cloneModel() *acceptanceModel {
 	return &m
 }
 
+func (m *acceptanceModel) hasOpenReservation() bool {
+	return slices.ContainsFunc(m.transfers, func(transfer modelTransfer) bool { return transfer.isOpen })
+}
+
 // advanceTo releases the overdue reservations, and returns them in order. Finality runs up to lastRunningSlot.
 func (m *acceptanceModel) advanceTo(slot, lastRunningSlot protocol.Slot) (released []modelTransfer) {
-	if !slices.ContainsFunc(m.transfers, func(transfer modelTransfer) bool { return transfer.isOpen }) {
+	if !m.hasOpenReservation() {
 		lastRunningSlot = slot // The ledger detects a stall only while a reservation is open.
 	}
 	runningSlotCount := max(0, int(min(slot, lastRunningSlot))-int(m.slot))

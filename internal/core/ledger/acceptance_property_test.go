@@ -29,6 +29,8 @@ type acceptanceRun struct {
 	replayed       *ledger.Records   // Built from the committed changes, as in a recovery.
 	operationCount uint64
 	entryCounts    map[string]int
+	// recentAnchorOdds is the number of blocks per recent anchor.
+	recentAnchorOdds int
 }
 
 func TestAcceptanceAndReturnsMatchModel(t *testing.T) {
@@ -37,7 +39,7 @@ func TestAcceptanceAndReturnsMatchModel(t *testing.T) {
 
 func checkAcceptanceAndReturnsMatchModel(t *testing.T) {
 	entryCounts := map[string]int{}
-	for seed := range uint64(12) {
+	for seed := range uint64(16) {
 		fixture := versiontest.ApplyVersion(t, protocoltest.NewVersion2Fixture(4, 4, 4))
 		fixture.Genesis.Timing.MaxLifetimeMs = 10 * fixture.Genesis.Timing.SlotMs
 		chain := chaintest.NewChain(t, fixture)
@@ -45,8 +47,11 @@ func checkAcceptanceAndReturnsMatchModel(t *testing.T) {
 		start := chain.CommitBlock(100).Checkpoint
 		model := &acceptanceModel{slot: start.Slot, balances: [...]uint64{openingBalance, openingBalance, openingBalance}, extensionSlots: map[int]protocol.Slot{}}
 		model.isVersion3, model.refundableSlotCount = chain.Network.Configuration.IsVersion3(), int(start.Slot)
-		model.isVersion4 = chain.Network.Configuration.IsVersion4()
+		model.isVersion4, model.isVersion5 = chain.Network.Configuration.IsVersion4(), chain.Network.Configuration.IsVersion5()
 		run := &acceptanceRun{t: t, random: rand.New(rand.NewPCG(seed, 0)), chain: chain, blocks: []acceptanceBlock{{model, start.Block}}, entryCounts: entryCounts}
+		if run.recentAnchorOdds = 2; seed >= 12 { // In protocol version 5, a stall needs maxAnchorAgeSlots without a recent anchor.
+			run.recentAnchorOdds = 40
+		}
 		for range 30 {
 			for range 1 + run.random.IntN(6) {
 				run.addBlock(run.selectBlock())
@@ -147,7 +152,7 @@ func (r *acceptanceRun) addBlock(parent acceptanceBlock) {
 	}
 	header := protocol.Header{Slot: parent.slot + 1 + protocol.Slot(r.random.IntN(3)), Parents: []protocol.Hash{parent.hash}}
 	header.Anchor.Slot = header.Slot - maxAnchorAgeSlots + 6 - protocol.Slot(r.random.IntN(10))
-	if r.chain.Network.Configuration.IsVersion4() && r.random.IntN(2) == 0 { // Only a recent anchor passes a deadline.
+	if r.chain.Network.Configuration.IsVersion4() && r.random.IntN(r.recentAnchorOdds) == 0 { // Only a recent anchor passes a deadline.
 		header.Anchor.Slot = header.Slot - 1 - protocol.Slot(r.random.IntN(3))
 	}
 	block := protocol.SignBlock(r.chain.Network.GenesisHash, protocoltest.GetSigner(0, "consensus"), header, batches)
@@ -157,7 +162,8 @@ func (r *acceptanceRun) addBlock(parent acceptanceBlock) {
 	}
 
 	model := parent.cloneModel()
-	released := model.advanceTo(header.Slot, header.Anchor.Slot+maxAnchorAgeSlots)
+	anchorSlot := max(model.anchorSlot, header.Anchor.Slot)
+	released := model.advanceTo(header.Slot, anchorSlot+maxAnchorAgeSlots)
 	if !slices.EqualFunc(released, diff.Timeouts, func(expected modelTransfer, actual protocol.Operation) bool {
 		link, _ := actual.DecodeLink()
 		return link.Original == expected.Original
@@ -175,6 +181,9 @@ func (r *acceptanceRun) addBlock(parent acceptanceBlock) {
 		entry.outcome = model.applyEntry(entry, r.chain.Network.Timing)
 		model.addEntry(entry)
 		outcomes = append(outcomes, entry.outcome)
+	}
+	if model.isVersion5 && model.hasOpenReservation() {
+		model.anchorSlot = anchorSlot
 	}
 	assertOutcomes(r.t, diff, outcomes...)
 	r.assertState(parent.acceptanceModel, model, diff)

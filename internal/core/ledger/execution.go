@@ -64,6 +64,7 @@ func executeLayer(network *protocol.Network, branch *branch, target *layer) erro
 	if err := e.resumeDueBatches(); err != nil {
 		return err
 	}
+	e.storeAnchorSlot()
 	e.storeEntryBuckets()
 	if len(target.consumptions) > 0 {
 		if target.Configuration.IsVersion2() {

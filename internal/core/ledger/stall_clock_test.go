@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/chaintest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
@@ -49,6 +51,30 @@ func TestStallUsesNoneOfATimeoutInVersion3(t *testing.T) {
 				}
 				require.Less(t, elapsedSeconds, maxSeconds)
 			}
+		})
+	}
+}
+
+func TestOldAnchorsOfOneProducerDelayNoTimeoutInVersion5(t *testing.T) {
+	const timeoutSeconds = 20
+	// Each block whose index has this remainder modulo 5 has an anchor of 14 s ago. Index 0 reserves the transfer.
+	for faultyIndex := range 5 {
+		runOnChainsOfVersions4And5(t, fmt.Sprint("faulty index ", faultyIndex), func(t *testing.T, chain *chaintest.Chain, isVersion5 bool) {
+			second := chain.Network.Timing.CountSlots(1000)
+			chain.CommitOperations(protocoltest.NewPolicy(0, 2, requireAcceptance(timeoutSeconds)))
+			chain.CommitBlock(100 * second)
+			hasTimeout, batches := false, []*protocol.Batch{chain.SignBatch(newTransfer(1, 1, 2, 5))}
+			for index := 0; index <= timeoutSeconds+3; index++ {
+				if chain.AnchorSlot = chain.State.GetHead().Checkpoint.Slot; index%5 == faultyIndex {
+					chain.AnchorSlot -= 14 * second
+				}
+				if len(chain.CommitBlock(second, batches...).Timeouts) > 0 {
+					require.Greater(t, index, timeoutSeconds)
+					hasTimeout = true
+				}
+				batches = nil
+			}
+			require.Equal(t, isVersion5, hasTimeout)
 		})
 	}
 }

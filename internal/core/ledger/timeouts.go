@@ -19,6 +19,8 @@ const (
 
 // The keys of tableClock.
 const (
+	// anchorSlotKey maps to the highest anchor slot of the chain blocks of protocol version 5 that ended with an open reservation.
+	anchorSlotKey  = "a"
 	pausedSlotsKey = "p"
 	// lastPausedSlotKey maps to the slot of the last chain block of protocol version 3 that paused the clock.
 	lastPausedSlotKey = "q"
@@ -60,12 +62,27 @@ func (e *execution) getReservationClock() uint64 {
 	return uint64(e.layer.Checkpoint.Slot) - e.layer.Records.GetNumber(tableClock, pausedSlotsKey)
 }
 
+// getAnchorSlot returns the slot that finality is known to have reached. A Byzantine producer can name an earlier anchor than
+// its chain has, so from protocol version 5 on the result never decreases.
+func (e *execution) getAnchorSlot() protocol.Slot {
+	return max(e.layer.Blocks[len(e.layer.Blocks)-1].Anchor.Slot, protocol.Slot(e.layer.Records.GetNumber(tableClock, anchorSlotKey)))
+}
+
+func (e *execution) storeAnchorSlot() {
+	if !e.layer.Configuration.IsVersion5() || e.layer.Records.countKeys(tableReservations) == 0 {
+		return
+	}
+	if anchorSlot := uint64(e.getAnchorSlot()); anchorSlot > e.layer.Records.GetNumber(tableClock, anchorSlotKey) {
+		e.setNumber(tableClock, anchorSlotKey, anchorSlot)
+	}
+}
+
 // pauseReservationClock discounts the slots since the parent in which the chain block's anchor was too old. Protocol
 // version 3 then discounts the stall from its start.
 func (e *execution) pauseReservationClock() {
 	header, parentSlot := e.layer.Blocks[len(e.layer.Blocks)-1].Header, e.layer.parent.Checkpoint.Slot
 	maxAnchorAge := e.network.Timing.CountSlots(maxAnchorAgeMs)
-	stallStart := max(parentSlot, header.Anchor.Slot+maxAnchorAge)
+	stallStart := max(parentSlot, e.getAnchorSlot()+maxAnchorAge)
 	if header.Slot <= stallStart {
 		return
 	}
@@ -94,7 +111,7 @@ func (e *execution) listOverdueKeys() []protocol.OperationKey {
 	if e.layer.Configuration.IsVersion4() { // The anchor stops at the start of a stall, maxAnchorAgeMs before the clock is paused.
 		header := e.layer.Blocks[len(e.layer.Blocks)-1].Header
 		// The clock already omits the slots from the anchor to the end of the last pause.
-		clock -= min(clock, uint64(header.Slot)-max(uint64(header.Anchor.Slot), records.GetNumber(tableClock, lastPausedSlotKey)))
+		clock -= min(clock, uint64(header.Slot)-max(uint64(e.getAnchorSlot()), records.GetNumber(tableClock, lastPausedSlotKey)))
 	}
 	settleByKeys, policyKeys := listKeys(tableSettleBySlots, uint64(e.layer.Checkpoint.Slot)), listKeys(tableDeadlines, clock)
 	if e.layer.Configuration.IsVersion5() {
