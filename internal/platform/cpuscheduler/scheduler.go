@@ -30,7 +30,7 @@ const (
 	maxCredit = 50 * time.Millisecond
 )
 
-// Scheduler grants one permit per core, in arrival order within a class. Its queues hold one entry per blocked
+// Scheduler grants one permit per core, in arrival order within a class except by AcquireSenderPermit. Its queues hold one entry per blocked
 // goroutine, so the limits on connections and requests bound them. It is safe for concurrent use.
 type Scheduler struct {
 	coreCount int
@@ -38,20 +38,33 @@ type Scheduler struct {
 	mutex          sync.Mutex
 	permitCount    int
 	isCoreReserved bool
-	queues         [classCount]list.List // Of chan struct{}, which a grant closes.
+	queues         [classCount]list.List // Of *waiter.
 	// usedTimes has the weighted time that each class has used while another one waited. The lowest is served next.
 	usedTimes   [classCount]time.Duration
 	maxPeerWait time.Duration
+	// virtualTime is the latest start time that AcquireSenderPermit has granted, in start-time fair queueing.
+	virtualTime time.Duration
+	// senderEndTimes has the virtual time at which each sender's work so far ends.
+	senderEndTimes map[int]time.Duration
+}
+
+type waiter struct {
+	granted chan struct{} // A grant closes it.
+	// startTime is virtual, and 0 except in AcquireSenderPermit.
+	startTime time.Duration
 }
 
 // New returns a scheduler for coreCount cores.
-func New(coreCount int) *Scheduler { return &Scheduler{coreCount: coreCount} }
+func New(coreCount int) *Scheduler {
+	return &Scheduler{coreCount: coreCount, senderEndTimes: map[int]time.Duration{}}
+}
 
 // Permit is the right to use one core. Its holder must not wait for a peer or a client.
 type Permit struct {
 	scheduler *Scheduler
 	class     Class
 	grantedAt time.Time
+	sender    *int // Set by AcquireSenderPermit.
 }
 
 // AcquirePermit blocks until a core is free for class. It returns ctx.Err() if ctx ends first.
@@ -64,16 +77,42 @@ func (s *Scheduler) ReacquirePermit(ctx context.Context, class Class) (Permit, e
 	return s.waitForPermit(ctx, class, s.queues[class].PushFront)
 }
 
+// AcquireSenderPermit is AcquirePermit for MemberWork, in which the senders get equal time. A sender that uses less than
+// that does not wait behind the others.
+func (s *Scheduler) AcquireSenderPermit(ctx context.Context, sender int) (Permit, error) {
+	s.mutex.Lock()
+	startTime := max(s.virtualTime, s.senderEndTimes[sender])
+	s.senderEndTimes[sender] = startTime
+	s.mutex.Unlock()
+	permit, err := s.waitForPermit(ctx, MemberWork, func(entry any) *list.Element {
+		entry.(*waiter).startTime = startTime
+		queue := &s.queues[MemberWork]
+		for element := queue.Front(); element != nil; element = element.Next() {
+			if element.Value.(*waiter).startTime > startTime {
+				return queue.InsertBefore(entry, element)
+			}
+		}
+		return queue.PushBack(entry)
+	})
+	if err == nil {
+		permit.sender = &sender
+		s.mutex.Lock()
+		s.virtualTime = max(s.virtualTime, startTime)
+		s.mutex.Unlock()
+	}
+	return permit, err
+}
+
 func (s *Scheduler) waitForPermit(ctx context.Context, class Class, enqueue func(any) *list.Element) (Permit, error) {
 	startTime := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.hasFreeCoreLocked() {
 		s.permitCount++
-		return Permit{s, class, startTime}, nil
+		return Permit{s, class, startTime, nil}, nil
 	}
 	granted := make(chan struct{})
-	element := enqueue(granted)
+	element := enqueue(&waiter{granted: granted})
 	s.mutex.Unlock()
 	select {
 	case <-granted:
@@ -89,7 +128,7 @@ func (s *Scheduler) waitForPermit(ctx context.Context, class Class, enqueue func
 	if class == PeerWork {
 		s.maxPeerWait = max(s.maxPeerWait, time.Since(startTime))
 	}
-	return Permit{s, class, time.Now()}, nil
+	return Permit{s, class, time.Now(), nil}, nil
 }
 
 // Release frees the core. It does nothing on a zero or released Permit.
@@ -101,7 +140,11 @@ func (p *Permit) Release() {
 	p.scheduler = nil
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.chargeTimeLocked(p.class, time.Since(p.grantedAt))
+	duration := time.Since(p.grantedAt)
+	s.chargeTimeLocked(p.class, duration)
+	if p.sender != nil {
+		s.senderEndTimes[*p.sender] += duration
+	}
 	s.permitCount--
 	s.grantPermitsLocked()
 }
@@ -160,6 +203,6 @@ func (s *Scheduler) grantPermitsLocked() {
 		}
 		queue := &s.queues[next]
 		s.permitCount++
-		close(queue.Remove(queue.Front()).(chan struct{}))
+		close(queue.Remove(queue.Front()).(*waiter).granted)
 	}
 }

@@ -106,7 +106,7 @@ func (n *node) handleFrame(from protocol.MemberIndex, messageType protocol.Messa
 		return n.backfill.HandleFrame(from, messageType, payload)
 	}
 	if needsPermit(messageType, len(payload)) {
-		permit := n.acquirePermit(selectWorkClass(n.network.GetCurrentEpoch(), n.self, from, messageType))
+		permit := acquireFramePermit(n.scheduler, selectWorkClass(n.network.GetCurrentEpoch(), n.self, from, messageType), from)
 		defer permit.Release()
 	}
 	return n.replica.Load().HandleFrame(from, replica.EncodedFrame{Type: messageType, Payload: payload})

@@ -117,7 +117,7 @@ func (n *node) handleHandoffFrame(from protocol.MemberIndex, payload []byte) err
 	if len(payload) > 2*protocol.MaxBatchSizeBytes {
 		return submission.ErrOversized
 	}
-	permit := n.acquirePermit(selectWorkClass(n.network.GetCurrentEpoch(), n.self, from, submission.BatchMessageType))
+	permit := acquireFramePermit(n.scheduler, selectWorkClass(n.network.GetCurrentEpoch(), n.self, from, submission.BatchMessageType), from)
 	defer permit.Release()
 	decoded, err := submission.DecodeBatchMessage(payload, protocol.MaxBatchOperationCount)
 	if err != nil {

@@ -31,15 +31,19 @@ func needsPermit(messageType protocol.MessageType, sizeBytes int) bool {
 	return true
 }
 
-func (n *node) acquirePermit(class cpuscheduler.Class) cpuscheduler.Permit {
-	// The wait needs no cancellation, because every holder returns when the node stops.
-	permit, _ := n.scheduler.AcquirePermit(context.Background(), class)
+// acquireFramePermit waits for a core for a frame of from. It needs no cancellation, because every holder returns when the node stops.
+func acquireFramePermit(scheduler *cpuscheduler.Scheduler, class cpuscheduler.Class, from protocol.MemberIndex) (permit cpuscheduler.Permit) {
+	if class == cpuscheduler.MemberWork {
+		permit, _ = scheduler.AcquireSenderPermit(context.Background(), int(from))
+	} else {
+		permit, _ = scheduler.AcquirePermit(context.Background(), class)
+	}
 	return permit
 }
 
 // runReconstruction is PeerWork whichever member relayed the last shard, because a producer has signed for it.
 func (n *node) runReconstruction(run func()) {
-	permit := n.acquirePermit(cpuscheduler.PeerWork)
+	permit := acquireFramePermit(n.scheduler, cpuscheduler.PeerWork, n.self)
 	defer permit.Release()
 	run()
 }

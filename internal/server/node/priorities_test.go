@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,6 +38,41 @@ func TestBlocksDoNotQueueBehindTheBatchesOfMembersWithoutARole(t *testing.T) {
 			require.Equal(t, frameDuration, scheduler.TakeMaxPeerWait(), "node %d", self)
 		})
 	}
+}
+
+func TestBatchesOfALightMemberDoNotQueueBehindFloodingMembers(t *testing.T) {
+	const floodingCount, floodFrameDuration = 300, 30 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := cpuscheduler.New(2)
+		processFrame := func(from protocol.MemberIndex, duration time.Duration) (wait time.Duration) {
+			startTime := time.Now()
+			permit := acquireFramePermit(scheduler, cpuscheduler.MemberWork, from)
+			wait = time.Since(startTime)
+			time.Sleep(duration)
+			permit.Release()
+			return wait
+		}
+		var group sync.WaitGroup
+		var frameCounts [floodingCount]int
+		endTime := time.Now().Add(time.Minute)
+		for member := range protocol.MemberIndex(floodingCount) {
+			group.Go(func() {
+				for ; time.Now().Before(endTime); frameCounts[member]++ {
+					processFrame(member, floodFrameDuration+time.Duration(member)*time.Microsecond)
+				}
+			})
+		}
+		// Each member's first frame has the same claim.
+		time.Sleep(floodingCount * floodFrameDuration)
+		var maxWait time.Duration
+		for time.Now().Before(endTime) {
+			maxWait = max(maxWait, processFrame(floodingCount, 100*time.Microsecond))
+			time.Sleep(2 * time.Second)
+		}
+		group.Wait()
+		require.Less(t, maxWait, 10*floodFrameDuration)
+		require.LessOrEqual(t, slices.Max(frameCounts[:])-slices.Min(frameCounts[:]), 1)
+	})
 }
 
 func TestOnlyBodiesAndBatchesWaitForAPermit(t *testing.T) {
