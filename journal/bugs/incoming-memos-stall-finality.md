@@ -24,3 +24,5 @@ Spread over 34 signers, that is a tenth of a core each.
 **Cost.** None in speed or format. A memo that is invalid JSON after its EndToEndId is now found by that ID. Its sender could have written a valid one with the same ID, so the index is not rebuilt.
 
 **Tests.** `TestFindEndToEndIDBuildsNoElement`, `TestFindEndToEndIDFollowsTheStructureOfTheMemo` and `TestFindEndToEndIDEqualsTheDecodedPayment`. In the reproducer, payments took up to 0.5 s at a creditor.
+
+**The same mistake.** `OpenISOMemo` recovered each memo's key twice, which is two key agreements for a client's envelope. It now does so once (`TestOpenWithPrefixRecoversTheKeyOnce`).

@@ -109,26 +109,28 @@ func (k *Keyring) Open(operation *protocol.Operation) ([]byte, error) {
 	return plaintext, err
 }
 
-// HasPrefix reports whether the memo of an operation of the keyring's member, as debtor or creditor, starts with
-// prefix. It decrypts only that much, so the result is not authenticated until Open succeeds.
-func (k *Keyring) HasPrefix(operation *protocol.Operation, prefix string) bool {
-	if len(operation.Memo) < prefixSizeBytes+len(prefix) {
-		return false
+// OpenWithPrefix returns the result of Open if that succeeds and starts with prefix, and nil otherwise. It recovers the key
+// once, and stops at the first cipher block if that differs from prefix.
+func (k *Keyring) OpenWithPrefix(operation *protocol.Operation, prefix string) []byte {
+	if len(operation.Memo) < prefixSizeBytes+len(prefix) || !k.isAddressed(operation) {
+		return nil
 	}
 	parsed, err := parseEnvelope(k.network.GenesisHash, operation)
 	if err != nil || len(parsed.ciphertext) < len(prefix) {
-		return false
+		return nil
 	}
 	key, plaintext, err := k.recoverKey(&parsed)
-	if plaintext != nil {
-		return bytes.HasPrefix(plaintext, []byte(prefix))
+	if err == nil && plaintext == nil && strings.HasPrefix(prefix, string(decryptFirstBlock(key, parsed.ciphertext[:len(prefix)]))) {
+		plaintext, err = parsed.decryptWithKey(key)
 	}
-	if err != nil || !strings.HasPrefix(prefix, string(decryptFirstBlock(key, parsed.ciphertext[:len(prefix)]))) {
-		return false
+	if err != nil || !bytes.HasPrefix(plaintext, []byte(prefix)) {
+		return nil
 	}
-	plaintext = make([]byte, len(prefix))
-	applyKeyStream(key, plaintext, parsed.ciphertext[:len(prefix)])
-	return string(plaintext) == prefix
+	return plaintext
+}
+
+func (k *Keyring) isAddressed(operation *protocol.Operation) bool {
+	return operation.Member == k.self || operation.GetCounterparty() == k.self
 }
 
 // GetPrivateKeys returns a copy of the keys, by public key.
@@ -174,7 +176,7 @@ func (k *Keyring) DiscloseKey(operation *protocol.Operation) (Key, error) {
 }
 
 func (k *Keyring) openEnvelope(operation *protocol.Operation) (Key, []byte, error) {
-	if operation.Member != k.self && operation.GetCounterparty() != k.self {
+	if !k.isAddressed(operation) {
 		return Key{}, nil, ErrNotAddressed
 	}
 	parsed, err := parseEnvelope(k.network.GenesisHash, operation)

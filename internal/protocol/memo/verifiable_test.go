@@ -53,10 +53,21 @@ func TestBothMembersOpenAndDiscloseAVerifiableEnvelope(t *testing.T) {
 				key, actual, err := keyring.openEnvelope(&operation)
 				require.NoError(t, err)
 				require.Equal(t, plaintext, actual)
-				require.True(t, keyring.HasPrefix(&operation, string(plaintext[:20])))
+				require.Equal(t, plaintext, keyring.OpenWithPrefix(&operation, string(plaintext[:20])))
 				require.True(t, IsWrappedForCreditor(f.network.GenesisHash, &operation, key))
 			}
 		}
+	}
+}
+
+func TestOpenWithPrefixRecoversTheKeyOnce(t *testing.T) {
+	f := newVerifiableFixture(t)
+	for _, operation := range f.sealBothFormats(t, invoiceText) {
+		require.Nil(t, f.creditor.OpenWithPrefix(&operation, "payroll"))
+		require.Nil(t, f.creditor.OpenWithPrefix(&operation, "invoice 4711 for Bob"), "the difference follows the first cipher block")
+		openCount := testing.AllocsPerRun(20, func() { _, _ = f.creditor.Open(&operation) })
+		actualCount := testing.AllocsPerRun(20, func() { f.creditor.OpenWithPrefix(&operation, "invoice") })
+		require.Less(t, actualCount, 1.4*openCount, "a second recovery of the key nearly doubles the allocations")
 	}
 }
 
@@ -79,7 +90,7 @@ func TestCreditorOpensEveryAlteredEnvelopeThatStillVerifies(t *testing.T) {
 			actual, err := f.creditor.Open(&altered)
 			require.NoError(t, err, "byte %d", index)
 			require.Equal(t, invoiceText, actual)
-			require.True(t, f.creditor.HasPrefix(&altered, "invoice"))
+			require.Equal(t, invoiceText, f.creditor.OpenWithPrefix(&altered, "invoice"))
 		}
 		require.Len(t, parsed.getDebtorPart(), verifiedCount)
 	}

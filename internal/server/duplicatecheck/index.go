@@ -138,9 +138,5 @@ func encodeReturnKey(prefix string, originalPosition uint64) string {
 
 // OpenISOMemo returns the plaintext memo of operation, or nil unless that is readable and starts with iso20022.MemoPrefix.
 func (x Index) OpenISOMemo(operation *protocol.Operation) []byte {
-	if !x.Keyring.HasPrefix(operation, iso20022.MemoPrefix) {
-		return nil
-	}
-	plaintext, _ := x.Keyring.Open(operation) // It is nil after an error.
-	return plaintext
+	return x.Keyring.OpenWithPrefix(operation, iso20022.MemoPrefix)
 }
