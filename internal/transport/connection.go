@@ -56,9 +56,12 @@ func (c *connection) getLastHeardAtLocked(now time.Duration) time.Duration {
 
 // isReplyOverdueLocked ignores the time before resumedAt. Datagrams only postpone the timeout, because some types need TCP.
 func (c *connection) isReplyOverdueLocked(now, resumedAt time.Duration) bool {
-	timing, since := &c.peer.transport.timing, max(c.awaitsReplySince, resumedAt)
-	return c.awaitsReplySince != 0 &&
-		(now-since > timing.datagramReplyTimeout || now-max(since, c.getLastDatagramAckAtLocked(now)) > timing.replyTimeout)
+	timing := &c.peer.transport.timing
+	timeout := timing.replyTimeout
+	if c.peer.hasRecentDatagramsLocked(now) {
+		timeout = timing.datagramReplyTimeout
+	}
+	return c.awaitsReplySince != 0 && now-max(c.awaitsReplySince, resumedAt) > timeout
 }
 
 func (c *connection) readFrames() {

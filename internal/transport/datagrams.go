@@ -177,6 +177,22 @@ func (p *peer) findActiveSession() *datagram.Session {
 	return nil
 }
 
+// monitorDatagramsLocked keeps probing a recently active session while the peer is silent on TCP too. Such an outage says nothing
+// about UDP, and a probe ends it after one round trip, where new connections need four.
+func (p *peer) monitorDatagramsLocked(now time.Duration) {
+	switch session := p.datagrams.Load(); {
+	case session == nil:
+	case session.GetState() == datagram.StateActive:
+		p.datagramsActiveAt = now
+	case p.liveRoundTripNs.Load() == 0 && p.hasRecentDatagramsLocked(now):
+		session.ResetBackoff()
+	}
+}
+
+func (p *peer) hasRecentDatagramsLocked(now time.Duration) bool {
+	return p.datagramsActiveAt != 0 && now-p.datagramsActiveAt < p.transport.timing.datagramReplyTimeout
+}
+
 func (p *peer) getPath() Path {
 	if session := p.datagrams.Load(); session != nil && session.GetState() == datagram.StateBlocked {
 		return PathTCPFallback

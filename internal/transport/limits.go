@@ -64,8 +64,8 @@ type timing struct {
 	// replyTimeout closes a connection with an unacknowledged write, because a new connection recovers
 	// from a partition sooner than TCP's exponential backoff does.
 	replyTimeout time.Duration
-	// datagramReplyTimeout replaces replyTimeout while the connection's datagrams are acknowledged. It lets TCP repair several
-	// losses in a row, and still ends a connection that a firewall has forgotten.
+	// datagramReplyTimeout replaces replyTimeout if the peer's datagram session was active within it. It lets TCP repair several
+	// losses in a row, keeps the session through a short outage, and still ends a connection that a firewall has forgotten.
 	datagramReplyTimeout time.Duration
 	// addressRetryInterval is how long a blocked datagram session probes one address of its peer.
 	addressRetryInterval time.Duration

@@ -35,7 +35,9 @@ type peer struct {
 	lastError   error
 	// hasReplyTimedOut is set from a reply timeout until the next handshake.
 	hasReplyTimedOut bool
-	readTCPState     func(net.Conn) (state tcpState, isKnown bool) // Tests replace it.
+	// datagramsActiveAt is the last tick at which the datagram session was active, or zero.
+	datagramsActiveAt time.Duration
+	readTCPState      func(net.Conn) (state tcpState, isKnown bool) // Tests replace it.
 }
 
 // link is the state of one lane to one peer. It outlives its connections.
@@ -258,6 +260,7 @@ func (p *peer) runTimers(now, resumedAt time.Duration, dialBudget *int) {
 	if now-resumedAt >= p.transport.timing.heartbeatInterval {
 		p.updateLivenessLocked(now)
 	}
+	p.monitorDatagramsLocked(now)
 	for lane := range laneCount {
 		l := &p.links[lane]
 		p.transport.metrics.countDrops(lane, dropStale, l.queue.dropStale(now))
@@ -270,8 +273,9 @@ func (p *peer) runTimers(now, resumedAt time.Duration, dialBudget *int) {
 		case !p.canDialLocked(lane, now):
 		case !l.queue.isEmpty():
 			p.startDialLocked(lane, now)
-		// While the peer is unreachable, dials on one lane suffice to notice its return.
-		case l.isWarm && *dialBudget > 0 && (p.isMonitoredLocked(lane) || p.liveRoundTripNs.Load() != 0):
+		// While the peer is unreachable, dials on one lane suffice to notice its return. After a failure of the path the lanes
+		// are dialed together, because the signers that wait for it would otherwise wait for two handshakes in a row.
+		case l.isWarm && *dialBudget > 0 && (p.isMonitoredLocked(lane) || p.liveRoundTripNs.Load() != 0 || p.hasReplyTimedOut):
 			*dialBudget--
 			p.startDialLocked(lane, now)
 		}

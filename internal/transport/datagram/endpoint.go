@@ -192,6 +192,16 @@ func (s *Session) SetAddress(address netip.AddrPort) {
 	})
 }
 
+// ResetBackoff ends the hold time of a blocked path, so that it is probed at probeInterval, and forgets its earlier failures.
+func (s *Session) ResetBackoff() {
+	s.endpoint.updateEngine(func(now time.Duration) {
+		if s.GetState() == StateBlocked {
+			s.probingStartsAt, s.holdTime = now, 0
+			s.scheduleControl(now)
+		}
+	})
+}
+
 // SendMessage queues message without blocking, or returns ErrInactive or ErrQueueFull. Of the messages that
 // are not urgent, the one with the earliest dueAt leaves first.
 func (s *Session) SendMessage(message *Message, dueAt time.Time) (err error) {

@@ -5,7 +5,7 @@ Seven nodes are 300 ms apart, on real packets. With --control the links do not f
 
 from packet_network import *  # noqa: F403
 
-NODE_COUNT, CYCLE_COUNT, MAX_LATENCY_S = 7, 4, 12
+NODE_COUNT, CYCLE_COUNT, MAX_LATENCY_S = 7, 12, 12
 BASE_RULES = [{"delay_ms": 300}]
 latencies: list[float] = []
 
