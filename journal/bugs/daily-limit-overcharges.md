@@ -13,9 +13,12 @@ An offer without a credential is not listed, because the count does not see its 
 
 **Cost.** A second write of the usage file for each counter leg of a token with a daily limit. At most 1,000 open offers are listed.
 
-**Left.** A request during which the node crashes, and a cancellation at another node, stay counted for the day. So do the payments [in a lasting gap](daily-limit-refund-waits-for-gap.md).
+**Left.** A request during which the node crashes stays counted for the day. So do the payments [in a lasting gap](daily-limit-refund-waits-for-gap.md).
 
 **Test.** `TestOfferThatExpiresUnusedReturnsItsAmount`.
+
+**Another node's entry.** Its cancellation or rejected copy of a payment lacks the credential of the node that was charged. One of several nodes now stores the charge of every payment under a daily limit, as it did for client-signed ones.
+That costs one more fsync for such a request. The test is `TestEntryFromAnotherNodeRefundsOnlyAnUnpaidCharge`.
 
 **Considered for the crash, and not built.** The usage file could list the amounts of requests in progress, and a restart could lower the sum to what the ledger and the outbox show. That bound is too low if the outbox has lost records,
 or if the last request straddled midnight. A wrong refund would let a token exceed its limit, whereas the present error only refuses.

@@ -1,13 +1,11 @@
-# The revocation of an unknown name spares the tokens that it created under release 0.4.0 (open)
+The same held for a known name whose descendants only the silent node had.
 
-**Found by** an independent tester (a model), testing the fixes of tokens and revocations.
+**Fix.** If the name is unknown, or has `operate` at a member with several nodes, the revocation first writes an entry that release 0.4.0 never does (`FormatDescendantsName`).
+It ends each earlier token that states only that name as its creator, and that token's descendants. It precedes the fence, so no node omits the creator from a credential in between.
+A ledger that began with version 5 has no such token, and gets no such entry.
 
-**Symptom.** Two hours after the activation of version 5, the primary lost its tokens directory while the secondary was down. The revocation of a token of 0.4.0 got 404, "it has now ended".
-The secondary returned, and a token that the revoked one had created under 0.4.0 paid 90,000 USD. A repeat of the revocation then ended it. 2 of 2 runs; with the directory kept, it gets 401.
+**Rejected.** Taking a fence whose bound follows the activation of version 5 for one of this release. It can also be that of a later namesake which ended as a descendant, and the rule would not cover version 4.
 
-**Cause.** The secondary learns the revocation only from the ledger, and cannot tell it from one by 0.4.0, which spares such tokens ([late-descendant-of-old-node-pays](late-descendant-of-old-node-pays.md)).
-`listAncestors` then omits the revoked creator from the credential.
+**Cost.** Such a revocation takes one more checkpoint, and in a stall 5 s more until its 503. A node of release 0.4.0 ignores the entry.
 
-**Not tried.** A fence whose bound follows the activation of version 5 comes from this release. It can also be that of a later namesake which ended as a descendant, so that rule could end a valid token.
-
-**Test.** `TestFenceAloneStillSparesADescendantOfRelease4` shows it.
+**Tests.** `TestRevocationEndsTheDescendantsOfRelease4AtASilentNode`. `TestFenceAloneSparesADescendantOfRelease4`, the former expected failure, now guards what release 0.4.0 has spared.

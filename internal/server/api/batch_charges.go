@@ -11,7 +11,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
-// The node cannot add a credential to a client-signed payment, so the outbox stores the payment's charge beside it.
+// The node cannot add a credential to a client-signed payment, so the outbox stores the payment's charge beside it. At one of
+// several nodes it stores every charge, because another node's copy or cancellation of a payment lacks this node's credential.
 
 func encodeCharge(credential []byte, payment *protocol.Operation) []byte {
 	return slices.Concat(payment.Currency[:], codec.AppendUint(nil, payment.Amount), credential)
@@ -37,6 +38,11 @@ func (c *chargeCounter) findCharge(payment *protocol.Operation, slot protocol.Sl
 func (s *submissionService) beginBatchSubmission(request *http.Request, batch *protocol.Batch, options responseOptions, refusal error) outbox.SubmitOptions {
 	charges := s.listBatchCharges(getToken(request), batch)
 	submitOptions := s.beginSignedSubmission(request, batch.Operations, options, refusal, false)
+	return s.addChargeRecording(submitOptions, batch.Operations, charges)
+}
+
+// addChargeRecording returns submitOptions with an Authorize that stores the charges, by index in operations, of those that it permits.
+func (s *submissionService) addChargeRecording(submitOptions outbox.SubmitOptions, operations []protocol.Operation, charges map[int][]byte) outbox.SubmitOptions {
 	authorize := submitOptions.Authorize
 	if len(charges) == 0 {
 		return submitOptions
@@ -49,12 +55,27 @@ func (s *submissionService) beginBatchSubmission(request *http.Request, batch *p
 		}
 		for _, index := range indexes {
 			if charge := charges[index]; charge != nil {
-				s.Submissions.RecordCharge(batch.Operations[index].GetKey(), charge)
+				s.Submissions.RecordCharge(operations[index].GetKey(), charge)
 			}
 		}
 		return nil
 	}
 	return submitOptions
+}
+
+// listSharedCharges returns, by index in operations, which have their credentials, the encoded charge of each payment of token. It is
+// empty at a member's only node.
+func (s *submissionService) listSharedCharges(token *tokenstore.Token, operations []protocol.Operation) map[int][]byte {
+	if !token.HasDailyLimit() || !s.Tokens.IsShared() {
+		return nil
+	}
+	charges := map[int][]byte{}
+	for index := range operations {
+		if charge := s.charges.describeCharge(&operations[index]); charge.Credential != nil {
+			charges[index] = encodeCharge(charge.Credential, &operations[index])
+		}
+	}
+	return charges
 }
 
 // listBatchCharges returns, by index in batch, the encoded charge of each payment of token, and of each pending payment that the

@@ -78,6 +78,20 @@ func (s *revocationService) revokeOnLedger(ctx context.Context, name string, ids
 	}
 }
 
+// revokeUnstatedDescendants ends the tokens that a token with name has created under release 0.4.0 or earlier, if this node may
+// lack their records. It must precede the fence of name: a node that knows only that fence takes them for spared by release 0.4.0.
+func (s *revocationService) revokeUnstatedDescendants(ctx context.Context, name string) error {
+	configuration := s.Store.GetHead().Configuration
+	if s.Network.Configuration.IsVersion5() || !configuration.IsVersion4() || !configuration.IsActive(s.Self) || !s.Tokens.MayLackDescendants(name) {
+		return nil
+	}
+	if _, err := s.revokeOnLedger(ctx, tokenstore.FormatDescendantsName(name), nil); err != nil {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"token %q is revoked, but the member's other nodes may still accept the tokens that it created: %v; repeat the request", name, err)
+	}
+	return nil
+}
+
 // publishRevocation returns nil once no node of the member can accept a token with name, which this node has revoked.
 // From protocol version 4 on, the pending operations and counter legs of the token and its descendants have then ended too.
 func (s *revocationService) publishRevocation(ctx context.Context, name string) error {

@@ -21,7 +21,7 @@ func (s *submissionService) beginSubmission(request *http.Request, operations []
 	submitOptions := s.beginSignedSubmission(request, operations, options, readiness.refusal, true)
 	submitOptions.RowErrors = s.addPredecessorErrors(submitOptions.RowErrors, operations)
 	submitOptions.MayPredateVersion4 = readiness.mayPredateVersion4
-	return submitOptions
+	return s.addChargeRecording(submitOptions, operations, s.listSharedCharges(getToken(request), operations))
 }
 
 // beginSignedSubmission logs operations, and returns the options that apply the token's limits to them. The

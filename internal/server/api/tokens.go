@@ -139,7 +139,8 @@ func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) 
 
 // completeRevocation returns nil once nothing can pay that the tokens of a revocation of name have requested, approved or created.
 func (s *server) completeRevocation(ctx context.Context, name string) error {
-	if err := s.publishRevocation(ctx, name); err != nil {
+	descendantsErr := s.revokeUnstatedDescendants(ctx, name)
+	if err := cmp.Or(s.publishRevocation(ctx, name), descendantsErr); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.checkFencesAreActive(name), s.checkVersion3OperationsEnded(name)); err != nil {

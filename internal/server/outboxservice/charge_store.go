@@ -13,7 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/replica/outbox"
 )
 
-// chargeRecord is the entry of the expiryStore that attributes a client-signed payment to an API token. Its key is the
+// chargeRecord is the entry of the expiryStore that attributes a payment to an API token. Its key is the
 // day, the operation key and the last final slot at the time of the charge. A day's first record deletes those of earlier days.
 type chargeRecord struct {
 	day        uint32

@@ -13,13 +13,8 @@ import (
 // lacks, and before a revoked one that token does not state, which release 0.4.0 has revoked without token.
 func (s *Store) listAncestors(token *Token) (ancestors []*Token) {
 	for token.CreatedBy != RootName {
-		creator := s.findCreator(token)
-		if token.CreatorHash == (protocol.Hash{}) {
-			if creator = (*s.tokensByHash.Load())[findHolderOfName(s.listNamesakes(token.CreatedBy), token.CreatedAt)]; creator != nil && creator.IsRevoked() {
-				break
-			}
-		}
-		if creator == nil || slices.Contains(ancestors, creator) { // A forged record can form a cycle.
+		creator := s.findCreatorOfAnyRelease(token)
+		if creator == nil || (creator.IsRevoked() && !token.statesCreator()) || slices.Contains(ancestors, creator) { // A forged record can form a cycle.
 			break
 		}
 		ancestors, token = append(ancestors, creator), creator

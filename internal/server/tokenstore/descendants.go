@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
@@ -101,6 +102,41 @@ func (s *Store) findCreator(token *Token) *Token {
 		return nil
 	}
 	return (*s.tokensByHash.Load())[token.CreatorHash]
+}
+
+// findCreatorOfAnyRelease is findCreator, and finds an unstated creator by its name.
+func (s *Store) findCreatorOfAnyRelease(token *Token) *Token {
+	if token.statesCreator() {
+		return s.findCreator(token)
+	}
+	return (*s.tokensByHash.Load())[findHolderOfName(s.listNamesakes(token.CreatedBy), token.CreatedAt)]
+}
+
+// FormatDescendantsName returns the argument of ComputeNameRevocationID for the entries that end the earlier tokens whose unstated
+// creator has name. It is no valid name of a token. See journal/bugs/unknown-name-spares-old-descendant.md.
+func FormatDescendantsName(name string) string { return name + "/descendants" }
+
+// MayLackDescendants reports whether the store has no token with name, or such a token can have created one at another node.
+func (s *Store) MayLackDescendants(name string) bool {
+	return len(s.listNamesakes(name)) == 0 || (s.IsShared() && s.HasNameWithScope(name, client.ScopeOperate))
+}
+
+// applyDescendantsRevocation durably revokes token if ledger has such an entry for it or for one of its ancestors.
+func (s *Store) applyDescendantsRevocation(token *Token, ledger Ledger) error {
+	// A forged record can form a cycle.
+	for depth := 0; token != nil && depth < s.CountTokens(); token, depth = s.findCreatorOfAnyRelease(token), depth+1 {
+		if token.statesCreator() {
+			continue
+		}
+		entries, err := ListNameRevocations(ledger, FormatDescendantsName(token.CreatedBy))
+		if err != nil {
+			return err
+		} else if slices.ContainsFunc(entries, token.wasCreatedBefore) {
+			s.mergeState(sharedState{Tokens: []tokenRecord{{Definition: token.definition, IsRevoked: true, EndsDescendants: true}}})
+			return s.syncFiles()
+		}
+	}
+	return nil
 }
 
 // IsKnownToEveryPeer reports whether each of the member's other nodes has sent token as valid. A later revocation of its

@@ -163,6 +163,9 @@ func (s *Store) applyOwnRevocation(token *Token, ledger Ledger, ledgerSize uint6
 	}
 	gapEnd := ledger.FindGapEnd() // It precedes the search, during which a gap can close.
 	isRevoked, nextNameIndex, err := token.findRevocation(ledger, gapEnd != nil)
+	if err == nil && !isRevoked {
+		err = s.applyDescendantsRevocation(token, ledger)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -76,7 +76,6 @@ func NewLedgerWithSecondaryFrom(t testing.TB, startTime time.Time, fixture *prot
 	l.Nodes = append(l.Nodes, l.startNode(0))
 	l.Nodes[0].otherNode.Store(l.Nodes[1])
 	l.Nodes[1].otherNode.Store(l.Nodes[0])
-	l.registerCleanup() // It must precede the cleanups of that node.
 	return l
 }
 
@@ -87,7 +86,6 @@ func newLedger(t testing.TB, nodeCount int, startTime time.Time, fixture *protoc
 	for member := range protocol.MemberIndex(nodeCount) {
 		l.Nodes = append(l.Nodes, l.startNode(member))
 	}
-	l.registerCleanup()
 	l.executor = ledger.NewExecutor(l.network, l.Nodes[0].store, l.Nodes[0].store.GetHead().Summary)
 	return l
 }

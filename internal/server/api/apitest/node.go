@@ -119,6 +119,7 @@ func (l *Ledger) runNode(node *Node) {
 		l.checkError(store.Close())
 	})
 	l.t.Cleanup(node.stop)
+	l.registerCleanup() // It must precede that cleanup, because a commit in progress uses the store.
 	node.submissions, err = outboxservice.Open(outboxservice.Config{
 		Settings: outbox.Settings{
 			Network: l.network, Self: member, PaymentSigner: paymentSigner, IdentitySigner: identitySigner, Keyring: keyring, Peers: node, Registerer: registry,
