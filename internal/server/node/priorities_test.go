@@ -94,7 +94,7 @@ func TestRequestsForLiveBlocksDoNotShareAConnectionWithBodies(t *testing.T) {
 
 func TestPullsDoNotQueueBehindReadsOfHistory(t *testing.T) {
 	queues := newRequestQueues()
-	require.Equal(t, queues.live, queues.selectQueue(&catchup.BlockRequest{}))
-	require.Equal(t, queues.history, queues.selectQueue(&catchup.BlockRequest{IsBulk: true}))
-	require.Equal(t, queues.history, queues.selectQueue(&catchup.HistoryRequest{}))
+	require.Same(t, queues.live, queues.selectQueue(&catchup.BlockRequest{}))
+	require.Same(t, queues.history, queues.selectQueue(&catchup.BlockRequest{IsBulk: true}))
+	require.Same(t, queues.history, queues.selectQueue(&catchup.HistoryRequest{}))
 }

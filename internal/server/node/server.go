@@ -19,13 +19,13 @@ type peerRequest struct {
 }
 
 // requestQueues keeps the pulls for which a vote may wait apart from reads of history, which take megabytes from disk.
-type requestQueues struct{ live, history chan peerRequest }
+type requestQueues struct{ live, history *requestQueue }
 
 func newRequestQueues() requestQueues {
-	return requestQueues{make(chan peerRequest, requestQueueLength), make(chan peerRequest, requestQueueLength)}
+	return requestQueues{newRequestQueue(), newRequestQueue()}
 }
 
-func (q requestQueues) selectQueue(request protocol.Message) chan peerRequest {
+func (q requestQueues) selectQueue(request protocol.Message) *requestQueue {
 	if _, isHistory := request.(*catchup.HistoryRequest); isHistory || replica.IsBulk(request) {
 		return q.history
 	}
@@ -77,27 +77,26 @@ func (n *node) runHistoryServer(ctx context.Context) error {
 }
 
 // runServer responds to peers' requests from disk, on its own goroutine so that votes never wait for it.
-func (n *node) runServer(ctx context.Context, requests <-chan peerRequest) error {
+func (n *node) runServer(ctx context.Context, requests *requestQueue) error {
 	server := catchup.NewServer(archivedHistory{storedHistory{n.blocks, n.state}, n.archive.Store})
 	for {
-		select {
-		case <-ctx.Done():
+		request, isFound := requests.waitForRequest(ctx)
+		if !isFound {
 			return nil
-		case request := <-requests:
-			if !n.isPermitted(request) {
-				n.countDrop("removed_member")
-				continue
-			}
-			server.Conditions = n.replica.Load().GetServingConditions()
-			refusedCount := server.RefusedCount
-			responses, err := n.buildResponses(server, request)
-			if err != nil {
-				return err
-			}
-			n.metrics.droppedMessages.WithLabelValues("serving_limit").Add(float64(server.RefusedCount - refusedCount))
-			for _, response := range responses {
-				n.sendEnvelope(protocol.NewEnvelope(request.from, response))
-			}
+		}
+		if !n.isPermitted(request) {
+			n.countDrop("removed_member")
+			continue
+		}
+		server.Conditions = n.replica.Load().GetServingConditions()
+		refusedCount := server.RefusedCount
+		responses, err := n.buildResponses(server, request)
+		if err != nil {
+			return err
+		}
+		n.metrics.droppedMessages.WithLabelValues("serving_limit").Add(float64(server.RefusedCount - refusedCount))
+		for _, response := range responses {
+			n.sendEnvelope(protocol.NewEnvelope(request.from, response))
 		}
 	}
 }
