@@ -10,6 +10,6 @@ Found by an independent tester (a model), testing the known issues.
 
 **Rejected.** The expiry's sequence number as that part, as in release 0.3.0: the member's other node would skip its own expiries. The part is a hash of the ID and the sequence, and a node that does not know it starts from its first expiry.
 
-**Cost.** After a move between a removed member's nodes, an expiry can arrive twice. A governance action under a replaced administration key still has no event: it holds no money, and its member's stream goes on, so every cursor would become specific to a node.
+**Cost.** After a move between a removed member's nodes, an expiry [could arrive twice](removed-member-repeats-expiry-events.md). A governance action under a replaced administration key still has no event: it holds no money, and its member's stream goes on, so every cursor would become specific to a node.
 
 **Test.** `TestStreamOfARemovedMemberEndsWithTheExpiriesOfItsPendingTransfers`.

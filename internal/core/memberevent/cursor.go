@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
@@ -19,8 +20,9 @@ type Cursor struct {
 	// IsDebitSent is set between the two events of the entry at Position, if it HasSeparateDebit. Its text is a leading
 	// zero in the second part.
 	IsDebitSent bool
-	// ExpiryTag is the second part in the stream of a removed member. It names the last expiry without an entry that was sent, or is 0.
-	ExpiryTag uint64
+	// ExpiryTags is the second part in the stream of a removed member. Its digits name the expiries without an entry
+	// that each node has sent. It is empty before the first of those.
+	ExpiryTags string
 }
 
 var cursorPattern = regexp.MustCompile(`^(\d+)(?:-(\d+)(?:-([0-9a-f]{8}))?)?$`)
@@ -38,18 +40,18 @@ func (c Cursor) String() string {
 	if c.IsDebitSent {
 		separator = "-0"
 	}
-	return strconv.FormatUint(c.Position, 10) + separator + strconv.FormatUint(c.ExpiryTag, 10) + "-" + c.LedgerID
+	return strconv.FormatUint(c.Position, 10) + separator + cmp.Or(c.ExpiryTags, "0") + "-" + c.LedgerID
 }
 
-// ParseExpiryTag returns the Cursor.ExpiryTag of text, or 0.
-func ParseExpiryTag(text string) (tag uint64) {
+// ParseExpiryTags returns the Cursor.ExpiryTags of text, or "".
+func ParseExpiryTags(text string) string {
 	if parts := cursorPattern.FindStringSubmatch(text); parts != nil {
-		tag, _ = strconv.ParseUint(parts[2], 10, 63) // An invalid tag names no expiry.
+		return strings.TrimLeft(parts[2], "0")
 	}
-	return tag
+	return ""
 }
 
-// ParseCursor returns position 0 for empty text. It leaves ExpiryTag at 0.
+// ParseCursor returns position 0 for empty text. It leaves ExpiryTags empty.
 func ParseCursor(text string) (_ Cursor, isValid bool) {
 	parts := cursorPattern.FindStringSubmatch(cmp.Or(text, "0"))
 	if parts == nil {

@@ -28,6 +28,8 @@ import (
 type Config struct {
 	Network *protocol.Network
 	Self    protocol.MemberIndex
+	// IdentityKey distinguishes this node from the member's other nodes in an event's cursor.
+	IdentityKey protocol.PublicKey
 	// Tokens are the bearer tokens of /v1.
 	Tokens *tokenstore.Store
 	// Certificate is nil for cleartext.

@@ -28,7 +28,7 @@ func (s *queryService) resolveCursor(ctx context.Context, field, text string) (m
 	}
 	err := s.waitForCursor(ctx, field, cursor)
 	if cursor.LedgerID = ledgerID; s.isRemoved() {
-		cursor.ExpiryTag = memberevent.ParseExpiryTag(text)
+		cursor.ExpiryTags = filterExpiryTags(memberevent.ParseExpiryTags(text))
 	}
 	return cursor, err
 }

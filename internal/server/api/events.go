@@ -46,8 +46,8 @@ type eventStream struct {
 	includeTentative, omitMemos bool
 	startsAtLatest              bool
 	cursor                      memberevent.Cursor
-	// expirySequence is that of the expiry that cursor.ExpiryTag names, or 0 if it is not known yet.
-	expirySequence uint64
+	// sentExpiries are the node's expiries that cursor.ExpiryTags is known to cover.
+	sentExpiries expiryPrefix
 	// readLimit follows the number of entries that fit in a step, because the others would be read again.
 	readLimit int
 	// reachedHeadAt selects the worker pool.

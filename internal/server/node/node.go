@@ -279,7 +279,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 	n.closers = append(n.closers, listener)
 	handler := api.NewHandler(api.Config{
 		Network: n.network, Self: n.member, Tokens: n.tokens, Store: n.state, Archive: n.archive, Submissions: n.submissions, Keyring: keyring, Scheduler: n.scheduler,
-		GetReachability: n.memberProbes.GetReachability, PredecessorIDs: predecessorIDs,
+		GetReachability: n.memberProbes.GetReachability, PredecessorIDs: predecessorIDs, IdentityKey: protocol.NewSigner(n.Keys.Identity).GetPublicKey(),
 		Node: n, DescribeGovernanceNode: n.describeGovernanceNode, Gatherer: n.registry, Registerer: n.registry, Logger: n.Logger, AccessLogger: n.AccessLogger,
 		GetTime: n.clock.GetTime, Certificate: n.APICertificate, Console: n.monitor, CaptureImage: n.captureImage, ReportError: n.reportReadError, SyncLog: n.SyncLog,
 	})

@@ -66,6 +66,8 @@ type Node struct {
 	clockOffset atomic.Int64 // A time.Duration.
 
 	index protocol.MemberIndex
+	// ordinal is the index in Ledger.Nodes.
+	ordinal int
 	// The state store and the outbox are in memory, because their fsyncs would take most of a test's time.
 	storeFS, outboxFS vfs.FS
 	tokensDirectory   string
@@ -78,7 +80,7 @@ type Node struct {
 }
 
 func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
-	node := &Node{Member: l.network.Configuration.Members[member].Name, Scheduler: cpuscheduler.New(1)}
+	node := &Node{Member: l.network.Configuration.Members[member].Name, Scheduler: cpuscheduler.New(1), ordinal: len(l.Nodes)}
 	node.index, node.storeFS, node.outboxFS, node.tokensDirectory = member, vfs.NewMem(), vfs.NewMem(), l.t.TempDir()
 	l.runNode(node)
 	return node
@@ -156,6 +158,7 @@ func (l *Ledger) runNode(node *Node) {
 		GetTime: func() time.Time { return time.Now().Add(time.Duration(node.clockOffset.Load())) },
 		Network: l.network, Self: member, Tokens: node.Tokens, Store: node.store, Submissions: node.submissions, Keyring: keyring,
 		Node: node, Scheduler: node.Scheduler, Gatherer: registry, Registerer: registry, Logger: logger,
+		IdentityKey: protocol.PublicKey{7: byte(node.ordinal)},
 	})
 	if _, isBenchmark := l.t.(*testing.B); !isBenchmark {
 		l.checkResponses(node.Handler)
