@@ -7,9 +7,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/canonicaljson"
 )
 
-// MaxOpeningPolicyCount bounds the size of a genesis file.
-const MaxOpeningPolicyCount = 1_000_000
-
 // OpeningPolicy is the AccountPolicy with which an account of a successor starts.
 type OpeningPolicy struct {
 	Member         string `json:"member"`
@@ -36,10 +33,8 @@ func (p OpeningPolicy) FindOwner(members MemberList) int {
 	return slices.IndexFunc(members, func(member *Member) bool { return member.Name == p.Member && !member.IsSecondary() })
 }
 
+// validateOpeningPolicies limits no count, since one member could then prevent a successor. The predecessor's account pool bounds it.
 func (g *Genesis) validateOpeningPolicies() error {
-	if err := checkRange("length of opening_policies", len(g.OpeningPolicies), 0, MaxOpeningPolicyCount); err != nil {
-		return err
-	}
 	isListed := map[[2]string]bool{}
 	for _, opening := range g.OpeningPolicies {
 		policy, err := DecodeAccountPolicy(opening.GetPolicy().AppendTo(nil))

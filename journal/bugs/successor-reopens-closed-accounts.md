@@ -9,6 +9,6 @@
 **Fix.** `genesis --closing-dir` lists them as `opening_policies`, and they are records of the genesis state, charged like any policy. A genesis without the field has the hash and the state that it had.
 Letting nodes refuse such transfers until the policy is set was rejected: no node can tell "not yet" from "automatic", and a client-signed batch would bypass it.
 
-**Cost.** Release 0.4.0 cannot read such a genesis. It holds at most a million policies. Issuers' caps are still stated by hand, since no issuer is carried over.
+**Cost.** Release 0.4.0 cannot read such a genesis. Issuers' caps are still stated by hand, since no issuer is carried over.
 
 **Tests.** `TestOpeningPoliciesApplyFromTheFirstBlockAndCanChange`, `TestSuccessorKeepsFinalTransfersAndPaysNoOldID`.
