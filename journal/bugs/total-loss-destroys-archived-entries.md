@@ -6,8 +6,14 @@ Found by an independent tester (a model), testing the operator's tools.
 
 **Cause.** A backup omits `archive/`, and the manual said that the archive needs no backup. That holds for every loss except that of all disks.
 
-**Change.** Only the manual changed. It now tells a node with a retention period to copy `archive/`, whose files never change, and the runbook puts them back. With the default retention, a signer's or producer's backup has every entry.
+**Fix.** The backup of a node that prunes, or that has started from a snapshot, has its archive. Those files never change and pruning writes them first, so they are listed after the backup's instant, 256 at a time, and do not prolong its pause. `restore` omits them from an unauthenticated backup, because a read checks only their checksums.
 
-**Rejected.** Adding the archive to each backup, which would copy terabytes daily.
+**First attempt.** The manual told the operator to copy `archive/`, to keep backups small. But a backup with the default retention has every block anyway.
 
-**Tests.** `TestArchiveOfAnAbandonedLedgerIsReplaced` copies an archive back into a node.
+**Rejected.** Only the node's share. The keepers' backups can be older than the newest one, whose pruned entries would then be lost.
+
+**Cost.** Such a backup grows by the archive. `history.archive = "share"` keeps that to the node's own segments.
+
+**Left.** If every node is on `"share"`, an entry that the newest backup has deleted survives only in a keeper's backup, so those must be less than a retention period older.
+
+**Tests.** `TestPrunedEntriesSurviveALossOfEveryDisk`.

@@ -26,8 +26,8 @@ const (
 	UnconfirmedDirectoryName = "unconfirmed"
 )
 
-// backedUpNames are the only entries of a data directory that are copied or restored. Any other may be an operator's
-// secret. An old vote log would let a signer contradict its later votes; without one it recovers first.
+// backedUpNames are the only entries of a data directory, beside the files of addArchiveFiles, that are copied or restored. Any other may be an
+// operator's secret. An old vote log would let a signer contradict its later votes; without one it recovers first.
 var backedUpNames = []string{identityFileName, blocksDirectoryName, stateDirectoryName, outboxDirectoryName, snapshotDirectoryName}
 
 // isExcludedFromBackup reports whether a path in a data directory, with slashes, is outside backedUpNames, or is part of
@@ -48,10 +48,27 @@ func (n *node) captureImage() (*backup.Image, error) {
 		return nil, err
 	}
 	image, err := n.fileSystem.CaptureImage(n.DataDirectory, isExcludedFromBackup)
-	if err == nil {
-		image.Signers = signers
+	if err != nil {
+		return nil, err
 	}
-	return image, err
+	if err := n.addArchiveFiles(image); err != nil {
+		return nil, errors.Join(err, image.Close())
+	}
+	image.Signers = signers
+	return image, nil
+}
+
+// addArchiveFiles adds the archive to image, unless the blocks reach back to genesis. Pruning writes a chunk before it deletes
+// the blocks, so a listing after the capture has every entry that was pruned before it.
+func (n *node) addArchiveFiles(image *backup.Image) error {
+	if n.History.Retention == 0 && n.state.GetCoverage().BaseHeight == 0 {
+		return nil
+	}
+	paths, err := n.archive.ListFilePaths()
+	if err != nil {
+		return fmt.Errorf("list the files of the archive: %w", err)
+	}
+	return image.AddFiles(n.DataDirectory, paths)
 }
 
 // RestoreResult describes a restored backup.
@@ -126,7 +143,7 @@ func removeData(directory string) error {
 func extractArchive(ctx context.Context, config Config, archive io.Reader) (result RestoreResult, err error) {
 	hasIdentity := false
 	result.Summary, err = backup.ReadArchive(archive, func(name string, content io.Reader) error {
-		if isExcludedFromBackup(name) {
+		if isExcludedFromBackup(name) && !strings.HasPrefix(name, archiveDirectoryName+"/") {
 			return nil
 		}
 		if err := writeNewFile(filepath.Join(config.DataDirectory, name), content); err != nil || name != identityFileName {

@@ -42,7 +42,7 @@ func verifyRestoredLedger(ctx context.Context, config Config) (quarantine *Quara
 		return nil, err
 	}
 	_, err = migrateDirectory(n.Config)
-	err = errors.Join(err, n.findSelf())
+	err = errors.Join(err, n.findSelf(), os.RemoveAll(n.getPath(archiveDirectoryName))) // A read of a chunk checks only its checksums.
 	for _, name := range rebuildableIndexNames {
 		err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 	}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"bytes"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
+)
+
+// startPruningCluster is startCluster with a merge depth of 4 s, and the shortest retention period at the first pruningCount members.
+func startPruningCluster(t *testing.T, memberCount int, pruningCount protocol.MemberIndex) *testCluster {
+	fixture := protocoltest.NewFixture(memberCount, testSignerCount, testSignerCount)
+	fixture.Genesis.Timing.MergeDepthMs, fixture.Genesis.Timing.EpochGraceMs = 4000, 4000
+	return startFixtureCluster(t, fixture, func(member protocol.MemberIndex, config *Config) {
+		if member < pruningCount {
+			config.History.Retention = snapshot.GetMinRetention(config.Genesis.Timing)
+		}
+	})
+}
+
+// waitForPruning returns once every node with a retention period has pruned the entry at position.
+func (c *testCluster) waitForPruning(position uint64) {
+	c.t.Helper()
+	for _, running := range c.nodes {
+		if running.config.History.Retention > 0 {
+			running.waitUntil(c.t, "pruning", func(status client.StatusReport) bool { return status.History.FirstPosition > position })
+		}
+	}
+}
+
+func (n *testNode) waitUntil(t *testing.T, description string, condition func(client.StatusReport) bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		status, err := n.GetStatus(t.Context())
+		return err == nil && condition(status)
+	}, 6*testTimeout, testTimeout/400, "%s at %s", description, n.config.Member)
+}
+
+func TestPrunedEntriesSurviveALossOfEveryDisk(t *testing.T) {
+	testtier.RequireFull(t)
+	c := startPruningCluster(t, testSignerCount+1, testSignerCount+1)
+	paid := c.payWithMemo(0, 1)
+	c.waitForPruning(*paid.Position)
+	backups := append(c.takeSignerBackups(), c.takeBackup(testPlainMember))
+	c.restoreAll(backups)
+	for _, restored := range c.nodes {
+		restored.waitUntil(t, "state ready", func(status client.StatusReport) bool { return status.State == client.NodeReady })
+		require.Contains(t, restored.readResponse(t, "/v1/ledger?from=0"), paid.ID)
+	}
+
+	config := c.nodes[0].config
+	config.DataDirectory = t.TempDir()
+	config.Keys.Identity, config.Keys.Consensus = protocoltest.GetSeed(0, "new identity"), protocoltest.GetSeed(0, "new consensus")
+	config.Keys.Payment = new(protocoltest.GetSeed(0, "new payment"))
+	result, err := Restore(t.Context(), config, bytes.NewReader(backups[0]))
+	require.NoError(t, err)
+	require.NotNil(t, result.Quarantine)
+	require.NoDirExists(t, filepath.Join(config.DataDirectory, archiveDirectoryName), "the checksums of an unauthenticated chunk prove nothing")
+}
