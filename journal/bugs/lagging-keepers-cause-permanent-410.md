@@ -8,8 +8,10 @@ Found by an independent tester (a model), testing the archive and recovery. The 
 
 **Fix.** It asks for the proof in the size of its pruning base, which the keepers passed long ago. If more than a third of the keepers claim the entry, a failure is a retryable 503.
 
+A page that reached from the pruned range to the head still asked for a proof in the head, which gave 410 if its only holder lagged. The request now ends at the base.
+
 **Rejected.** A 503 on any claim would let one member hide `available_from` forever.
 
 **Cost.** None.
 
-**Tests.** `TestKeepersThatLagServeAPrunedPage`.
+**Tests.** `TestKeepersThatLagServeAPrunedPage`. `TestLaggingHoldersServeAPrunedPageThatEndsAtTheHead`.

@@ -184,8 +184,12 @@ func (d *chunkDirectory) useChunk(position uint64, use func(*chunk) error) error
 	return d.discardChunk(position, err)
 }
 
+// isDamage reports whether err is a defect of one file. Every error of a system call is, except for a lack of the host's resources.
 func isDamage(err error) bool {
-	return errors.Is(err, durablefile.ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EIO)
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return !errno.Temporary() && errno != syscall.ENOMEM
+	}
+	return errors.Is(err, durablefile.ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission)
 }
 
 // discardChunk renames the chunk that has position, and drops every missing file of its segment from the held ranges.

@@ -118,6 +118,9 @@ func (s *Service) isClaimedByHonestKeeper(position uint64) bool {
 // fetchProvenEntries returns the first entries of [first, end) from a peer, or none if no peer proves them.
 func (s *Service) fetchProvenEntries(ctx context.Context, first, end uint64) ([]ledger.Entry, error) {
 	end = min(end, getSegmentRange(s.Network.Timing, first).End, s.getLedgerSize())
+	if base := s.State.GetCoverage().FirstPosition; first < base { // A holder that lags cannot prove a page in a recent ledger size.
+		end = min(end, base)
+	}
 	ledgerSize, root, err := s.findKnownRoot(end)
 	if isMissing(err) || s.isUnverified(first) { // The node has not fetched the upper nodes yet, but the keepers have them.
 		ledgerSize = max(end, s.State.GetCoverage().FirstPosition)
