@@ -45,6 +45,7 @@ func (s *repairer) ConfirmSlots(disputed Gap, firstPosition uint64, confirmed []
 	if err := s.replaceSlots(stored, slots); err != nil {
 		return disputed, err
 	}
+	s.isSavepointRequested.Store(true) // Its extents then require the corrections.
 	earlier, err := s.history.ReadEntries(disputed.FirstPosition, firstPosition, 1)
 	if err != nil {
 		return disputed, err

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore/memberhistory"
@@ -67,6 +68,9 @@ func (s *repairer) checkExtents() error {
 			return s.describeShortFile(memberHistoryDirectory, "the recovered entries from position %d on", filled.FirstPosition)
 		}
 	}
+	if err := s.checkUnsavedBackfills(coverage); err != nil {
+		return err
+	}
 	writeCount, err := s.archive.readWriteCount()
 	if err != nil {
 		return err
@@ -76,6 +80,34 @@ func (s *repairer) checkExtents() error {
 		return nil
 	}
 	return s.compareHistoryWithArchive(coverage)
+}
+
+// checkUnsavedBackfills covers what the member history has gained since the extents were stored, which shortenGaps then
+// removes from the gaps. The archive receives the lowest of those entries last.
+func (s *repairer) checkUnsavedBackfills(coverage *Coverage) error {
+	for _, gap := range coverage.Gaps {
+		filled, err := s.history.FindLowestBackfill(gap.FirstPosition, gap.EndPosition)
+		var entries []ledger.Entry
+		if err == nil && filled != nil {
+			entries, err = s.history.ReadEntries(filled.FirstPosition, gap.EndPosition, 1)
+		}
+		if err == nil && len(entries) > 0 && !s.isDisputed(entries[0]) {
+			err = s.checkSlotIsArchived(entries[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSlotIsArchived returns ErrCorrupt unless the archive's look-up by time reaches entry, which is the member's and precedes the base.
+func (s *repairer) checkSlotIsArchived(entry ledger.Entry) error {
+	position, isFound, err := s.archive.findFirstPosition(entry.Slot)
+	if err == nil && (!isFound || position > entry.Position) {
+		return s.describeShortFile(archiveDirectory, "the entry at position %d", entry.Position)
+	}
+	return err
 }
 
 // compareHistoryWithArchive replaces the extents in a directory of an earlier release. Pruning writes the member's last entry before
@@ -93,10 +125,8 @@ func (s *repairer) compareHistoryWithArchive(coverage *Coverage) error {
 		} else if len(entries) == 0 || !isCovered(entries[0].Position) {
 			continue
 		}
-		if position, isFound, err := s.archive.findFirstPosition(entries[0].Slot); err != nil {
+		if err := s.checkSlotIsArchived(entries[0]); err != nil {
 			return err
-		} else if !isFound || position > entries[0].Position {
-			return s.describeShortFile(archiveDirectory, "the entry at position %d", entries[0].Position)
 		}
 	}
 	position, isFound, err := s.archive.findFirstPosition(0)
