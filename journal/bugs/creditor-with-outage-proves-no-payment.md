@@ -16,4 +16,4 @@ The requester cannot link that checkpoint to its own log. So it takes the certif
 
 **Left.** After a change of those signers' keys, nothing authenticates the old certificate, and the look-up keeps its refusal.
 
-**Tests.** `TestCreditorWithALaterGapProvesAPaymentByItsStoredCertificate`.
+**Tests.** `TestCreditorWithALaterGapProvesAPaymentByItsStoredCertificate`. Its case with a retired key shows what is left.

@@ -10,11 +10,13 @@
 
 The report suggested that the node end a page early. That was rejected: `/v1/ledger` has no cursor, so a program that adds `limit` to `from` would skip entries without noticing.
 
-**Left.** The entries still cost every disk their size, and listings of the member's own history are bounded only by count.
+The same bound was added later to listings, a peer's request for its entries, the backfill's count, the recount of daily limits, the check of memos during a gap, and the verification of a backup.
+
+**Left.** The entries still cost every disk their size. `restore --fill-gaps` holds the member's entries of 65,536 positions in memory.
 
 **No rule in version 5.** A batch could be invalid if a payload exceeds the largest that its kind can decode. That was not added. A governance action may have 64 KiB and a return's extensions 32 KiB, so large entries would remain possible, the byte quota
 already bounds their total, and reads must stay bounded for the entries of version 4.
 
 **Cost.** A large page is cut by closing its connection.
 
-**Test.** `TestLargeEntriesAreReadInBoundedParts`. The reproducer passes.
+**Test.** `TestLargeEntriesAreReadInBoundedParts`. The reproducer passes. `TestLargeEntriesOfAMemberAreRecoveredAndListedInBoundedParts` and `TestLargeEntriesOfAMemberAreReadFromAChunkInBoundedParts` cover the later bounds.

@@ -8,6 +8,8 @@ Found by an independent tester (a model), testing storage and the archive. The r
 
 **Fix.** A receipt that the stored checkpoint cannot give is proven in the head, with the paths fetched from the peers and stored.
 
+That left the node unable to prove its earlier entries to a peer that backfills. So once a gap closes, it fetches the audit path of its last entry before the gap, which completes the paths of all earlier ones.
+
 **Cost.** The first such receipt can take seconds.
 
-**Tests.** `TestReceiptProvesAReservationBeforeAGap`.
+**Tests.** `TestReceiptProvesAReservationBeforeAGap`. `TestReceiptProvesAReleasedReservationBeforeAGapAtBothParties`, `TestBackfillCompletesTheAuditPathsOfTheEntriesBeforeTheGap`.

@@ -126,13 +126,17 @@ func (s *Store) ReadMemberEntries(member protocol.MemberIndex, first, end uint64
 	err = s.readFromChunkOrState(first, end, func(found *chunk, end uint64) error {
 		entries, coveredEnd = nil, end
 		for _, position := range found.listPositions(member) {
-			if position >= first && position < end && len(entries) <= maxCount {
-				read, err := found.readEntries(position, position+1)
-				if err != nil {
-					return err
-				}
-				entries = append(entries, read...)
+			if position < first || position >= end {
+				continue
+			} else if len(entries) == maxCount || statestore.IsPrefixCut(entries) {
+				coveredEnd = position
+				break
 			}
+			read, err := found.readEntries(position, position+1)
+			if err != nil {
+				return err
+			}
+			entries = append(entries, read...)
 		}
 		return nil
 	}, func(end uint64) (err error) {

@@ -25,6 +25,28 @@ func (s *Service) FetchAuditPath(ctx context.Context, entry ledger.Entry) error 
 	if certificate == nil {
 		return nil
 	}
+	return s.fetchAuditPathIn(ctx, entry, certificate)
+}
+
+// completeEarlierPaths fetches the audit path of the member's last entry before each of gaps, which has the Merkle nodes of that
+// gap for every earlier entry too. Without them, the node could prove none of those entries to a peer that backfills.
+func (s *Service) completeEarlierPaths(ctx context.Context, gaps []statestore.Gap, certificate *protocol.Certificate) error {
+	for _, gap := range gaps {
+		entry, isFound, err := s.State.FindLastMemberEntry(gap.FirstPosition)
+		if isFound {
+			if _, err = s.State.ProveInHead(entry); statestore.IsPruned(err) {
+				err = s.fetchAuditPathIn(ctx, entry, certificate)
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchAuditPathIn is FetchAuditPath for the ledger of certificate.
+func (s *Service) fetchAuditPathIn(ctx context.Context, entry ledger.Entry, certificate *protocol.Certificate) error {
 	peers := s.listPeers()
 	parties := slices.DeleteFunc(slices.Clone(peers), func(peer protocol.MemberIndex) bool {
 		return peer != entry.Operation.Member && peer != entry.Operation.GetCounterparty()

@@ -77,7 +77,7 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) runRound(ctx context.Context, certificate *protocol.Certificate) error {
-	hadGap := s.State.CountGaps() > 0
+	gaps := s.State.GetCoverage().Gaps
 	if err := s.recoverOwnEntries(ctx, certificate); err != nil {
 		return err
 	}
@@ -89,7 +89,12 @@ func (s *Service) runRound(ctx context.Context, certificate *protocol.Certificat
 			return err
 		}
 	}
-	if hadGap && s.State.CountGaps() == 0 { // Whole pages may have made staged entries redundant.
+	if s.State.CountGaps() < len(gaps) {
+		if err := s.completeEarlierPaths(ctx, gaps, certificate); err != nil {
+			return err
+		}
+	}
+	if len(gaps) > 0 && s.State.CountGaps() == 0 { // Whole pages may have made staged entries redundant.
 		if err := s.State.DiscardStagedEntries(0, math.MaxUint64); err != nil {
 			return err
 		}

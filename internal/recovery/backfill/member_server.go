@@ -10,6 +10,11 @@ import (
 // memberReadEntryCount bounds the entries of one read for a member's page.
 const memberReadEntryCount = 1024
 
+// isReadCut reports whether more of the member's entries may follow those of one read.
+func isReadCut(entries []ledger.Entry) bool {
+	return len(entries) == memberReadEntryCount || statestore.IsPrefixCut(entries)
+}
+
 // pageFill measures the entries of a member's page. A page that is not full must reach the end of its request,
 // so that no source can prolong a recovery with small pages.
 type pageFill struct{ entryCount, sizeBytes int }
@@ -97,7 +102,7 @@ func (s *Service) readMemberEntries(member protocol.MemberIndex, first, end uint
 			}
 		}
 	}
-	if entries, err = s.State.ReadMemberEntriesIn(first, end, memberReadEntryCount); len(entries) == memberReadEntryCount {
+	if entries, err = s.State.ReadMemberEntriesIn(first, end, memberReadEntryCount); isReadCut(entries) {
 		end = entries[len(entries)-1].Position + 1
 	}
 	return entries, end, isComplete, err

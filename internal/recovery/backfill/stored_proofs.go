@@ -20,7 +20,7 @@ func (s *Service) buildStoredProofResponse(request *Request, member protocol.Mem
 		entries, err := s.State.ReadMemberEntriesIn(position, request.EndPosition, memberReadEntryCount)
 		if err != nil {
 			return nil, err
-		} else if builder.NextPosition = request.EndPosition; len(entries) == memberReadEntryCount {
+		} else if builder.NextPosition = request.EndPosition; isReadCut(entries) {
 			builder.NextPosition = entries[len(entries)-1].Position + 1
 		}
 		builder.addEntries(member, entries)

@@ -10,6 +10,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 func (c *testCluster) activateVersion4() protocol.Checkpoint {
@@ -84,6 +85,8 @@ func TestCreditorWithALaterGapProvesAPaymentByItsStoredCertificate(t *testing.T)
 				proof, err := joiner.State.ProveEntry(resolution.Entry.Position)
 				require.NoError(t, err)
 				require.Equal(t, cluster.diffs[2].Checkpoint, proof.Certificate.Checkpoint)
+			} else {
+				testtier.RequireKnownIssue(t, "creditor-with-outage-proves-no-payment", !resolution.IsApplied())
 			}
 		})
 	}

@@ -110,9 +110,9 @@ func (c *chargeCounter) readEntries(position uint64, head statestore.Head) (_ []
 	} else if err != nil {
 		return nil, 0, err
 	}
-	entries, err := c.Store.ReadMemberEntries(position, recountPageSize)
+	entries, err := c.Store.ReadMemberEntryPrefix(position, recountPageSize)
 	endPosition = min(coveredEnd, head.Checkpoint.LedgerSize)
-	if len(entries) == recountPageSize {
+	if len(entries) == recountPageSize || statestore.IsPrefixCut(entries) {
 		last := entries[len(entries)-1]
 		endPosition = min(endPosition, last.Position+1)
 		if last.Slot < dayStartSlot {

@@ -17,7 +17,7 @@ func (s *queryService) checkLedgerMemos(ctx context.Context, from, end uint64) e
 	for position := from; position < end && len(gaps) > 0; {
 		var entries []ledger.Entry
 		err := s.historyWorkers.RunStep(ctx, func() (err error) {
-			entries, err = s.Store.ReadEntries(position, int(min(end-position, readChunkSize)))
+			entries, err = s.Store.ReadEntryPrefix(position, int(min(end-position, readChunkSize)))
 			return err
 		})
 		if statestore.IsPruned(err) && s.Archive != nil {

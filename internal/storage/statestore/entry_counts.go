@@ -66,7 +66,7 @@ func (s *repairer) ListCountedGaps() (groups []CountedGaps, _ error) {
 func (s *repairer) countKnownEntries(first, end uint64, gaps []Gap) (count uint64, _ error) {
 	for _, gap := range append(slices.Clone(gaps), Gap{FirstPosition: end, EndPosition: end}) {
 		for first < gap.FirstPosition {
-			entries, err := s.history.ReadEntries(first, gap.FirstPosition, countedPageEntryCount)
+			entries, err := s.ReadMemberEntriesIn(first, gap.FirstPosition, countedPageEntryCount)
 			if err != nil {
 				return 0, err
 			} else if len(entries) == 0 {

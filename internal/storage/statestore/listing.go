@@ -22,7 +22,8 @@ type PageQuery struct {
 // EntryPage is one page of the member's own entries.
 type EntryPage struct {
 	Entries []ledger.Entry
-	// NextCursor is nil after the last page. A page ends where a gap starts; the next is then a PrunedError.
+	// NextCursor is nil after the last page. Large payloads end a page before its limit.
+	// A page ends where a gap starts; the next is then a PrunedError.
 	NextCursor *uint64
 	Head       Head // The page covers the ledger up to this head.
 }
@@ -51,6 +52,7 @@ func (s *memberReader) readEntryPage(query PageQuery, read func(memberhistory.Pa
 		query.Limit = DefaultListingEntryCount
 	}
 	page := memberhistory.Page{End: result.Head.Checkpoint.LedgerSize, IsDescending: query.IsDescending, Limit: min(query.Limit, math.MaxInt-1) + 1}
+	page.MaxPayloadBytes = maxPrefixPayloadBytes
 	gaps := slices.Clone(s.GetCoverage().Gaps)
 	switch {
 	case query.Cursor != nil && !query.IsDescending:
@@ -74,8 +76,8 @@ func (s *memberReader) readEntryPage(query PageQuery, read func(memberhistory.Pa
 	if result.Entries, err = read(page); err != nil {
 		return EntryPage{}, err
 	}
-	if len(result.Entries) > query.Limit {
-		result.Entries, result.NextCursor = result.Entries[:query.Limit], new(result.Entries[query.Limit].Position)
+	if lastIndex := len(result.Entries) - 1; lastIndex == query.Limit || IsPrefixCut(result.Entries) {
+		result.Entries, result.NextCursor = result.Entries[:lastIndex], new(result.Entries[lastIndex].Position)
 	}
 	return result, nil
 }

@@ -55,9 +55,18 @@ func (s *memberReader) ReadMemberEntryPrefix(from uint64, limit int) ([]ledger.E
 	return s.history.ReadEntryPrefix(from, s.GetHead().Checkpoint.LedgerSize, limit, maxPrefixPayloadBytes)
 }
 
-// ReadMemberEntriesIn is ReadMemberEntries for the positions in [first, end), which are committed.
+// ReadMemberEntriesIn is ReadMemberEntryPrefix for the positions in [first, end), which are committed.
 func (s *memberReader) ReadMemberEntriesIn(first, end uint64, limit int) ([]ledger.Entry, error) {
-	return s.history.ReadEntries(first, end, limit)
+	return s.history.ReadEntryPrefix(first, end, limit, maxPrefixPayloadBytes)
+}
+
+// FindLastMemberEntry returns the latest entry of the member history before position end.
+func (s *memberReader) FindLastMemberEntry(end uint64) (_ ledger.Entry, isFound bool, _ error) {
+	entries, err := s.history.ReadPage(memberhistory.Page{End: end, IsDescending: true, Limit: 1})
+	if len(entries) == 0 {
+		return ledger.Entry{}, false, err
+	}
+	return entries[0], true, nil
 }
 
 // ReadStatement returns one page of a statement, ErrUnknownAccount, or a PrunedError if the range has a gap.

@@ -58,7 +58,7 @@ func (s *verifier) verifyHeldRange(ctx context.Context, coverage *Coverage, end 
 
 func (s *verifier) appendVerifiedPage(log *compact.Range) error {
 	first, format := log.End(), s.GetLogFormat()
-	entries, err := s.ReadEntries(first, verifiedPageEntryCount)
+	entries, err := s.ReadEntryPrefix(first, verifiedPageEntryCount)
 	for _, entry := range entries {
 		leaf := entry.ComputeLeafHash(format)
 		err = cmp.Or(err, log.Append(leaf[:], nil), s.verifyConsumption(entry))
@@ -99,7 +99,7 @@ func newVerifierGroup(ctx context.Context) (*errgroup.Group, context.Context) {
 func (s *verifier) verifyOwnEntries(ctx context.Context) error {
 	group, groupContext := newVerifierGroup(ctx)
 	for from := uint64(0); groupContext.Err() == nil; {
-		entries, err := s.ReadMemberEntries(from, verifiedPageEntryCount)
+		entries, err := s.ReadMemberEntryPrefix(from, verifiedPageEntryCount)
 		for _, entry := range entries {
 			if entry.Position < from {
 				err = fmt.Errorf("the member history repeats position %d", entry.Position)

@@ -24,6 +24,8 @@ type Page struct {
 	From, End    uint64
 	IsDescending bool
 	Limit        int
+	// MaxPayloadBytes, unless zero, ends the page with the entry at which the payloads reach it.
+	MaxPayloadBytes int
 }
 
 // Status selects entries by their outcome. The zero value selects all.
@@ -135,6 +137,7 @@ func selectEntries(records iter.Seq2[*record, error], page Page, isMatch func(it
 	if page.Limit <= 0 {
 		return nil, nil
 	}
+	payloadBytes := 0
 	for stored, err := range records {
 		if err != nil {
 			return nil, err
@@ -144,9 +147,9 @@ func selectEntries(records iter.Seq2[*record, error], page Page, isMatch func(it
 		}
 		for _, candidate := range stored.items {
 			if page.From <= candidate.Position && candidate.Position < page.End && isMatch(candidate) {
-				entries = append(entries, candidate.Entry)
+				entries, payloadBytes = append(entries, candidate.Entry), payloadBytes+len(candidate.Operation.Payload)
 			}
-			if len(entries) == page.Limit {
+			if len(entries) == page.Limit || (page.MaxPayloadBytes > 0 && payloadBytes >= page.MaxPayloadBytes) {
 				return entries, nil
 			}
 		}
@@ -157,13 +160,7 @@ func selectEntries(records iter.Seq2[*record, error], page Page, isMatch func(it
 // ReadEntries returns up to limit of the member's entries with a position in [from, end). Their operations
 // are shared, and must not be modified.
 func (h *History) ReadEntries(from, end uint64, limit int) ([]ledger.Entry, error) {
-	entries, isCovered := h.tail.readEntries(from, end, limit)
-	if isCovered {
-		return entries, nil
-	}
-	h.missCount.Add(1)
-	page := Page{From: from, End: end, Limit: limit}
-	return selectEntries(h.iterateRange(page), page, func(item) bool { return true })
+	return h.ReadEntryPrefix(from, end, limit, 0)
 }
 
 // ReadPage returns a page of all the member's entries.
