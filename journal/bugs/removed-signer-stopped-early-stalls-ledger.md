@@ -6,4 +6,4 @@ Found by an independent tester (a model), testing the known issues. It has no re
 
 **Considered.** Delaying its shutdown until a peer shows the next epoch. That peer may be Byzantine, a removed node may read nothing that would prove a quorum, and a kill is not delayed at all.
 
-**Tests.** It has no expected-failure test. One attempt muted two of five signers from their first finalize vote for the removal, and never completed its set-up: the submission of a vote did not return, which was not traced. `TestRemovedSignerRespondsToSignersOfItsLastEpoch` covers the running signer.
+**Tests.** `TestKnownIssueOfARemovedSignerThatStopsEarlyStillShows` shows the stall, and that a restart of the removed signer ends it.

@@ -10,4 +10,4 @@ Found by an independent tester (a model), testing the known issues. It has no re
 
 **Left.** If nearly all signers are on `"share"`, the first third of them in a segment's ranking must keep an unconfirmed segment, because it needs an honest copy. By calculation, each then keeps a third to a half of those segments instead of all, until the keepers return or are suspended.
 
-**Tests.** `TestOtherCopiesReplaceWithheldConfirmations`.
+**Tests.** `TestOtherCopiesReplaceWithheldConfirmations`. `TestKnownIssueOfWithheldConfirmationsStillShows` shows what is left.
