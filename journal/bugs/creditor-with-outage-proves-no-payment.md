@@ -14,6 +14,6 @@ The requester cannot link that checkpoint to its own log. So it takes the certif
 
 **Cost.** One more request per refused range, and an optional certificate in its response.
 
-**Left.** After a change of those signers' keys, nothing authenticates the old certificate, and the look-up keeps its refusal.
+**Left.** After a change of those signers' keys, nothing authenticates the old certificate, and the look-up keeps its refusal. That is the known issue `creditor-proof-fails-after-key-rotation`.
 
 **Tests.** `TestCreditorWithALaterGapProvesAPaymentByItsStoredCertificate`. Its case with a retired key shows what is left.

@@ -86,7 +86,7 @@ func TestCreditorWithALaterGapProvesAPaymentByItsStoredCertificate(t *testing.T)
 				require.NoError(t, err)
 				require.Equal(t, cluster.diffs[2].Checkpoint, proof.Certificate.Checkpoint)
 			} else {
-				testtier.RequireKnownIssue(t, "creditor-with-outage-proves-no-payment", !resolution.IsApplied())
+				testtier.RequireKnownIssue(t, "creditor-proof-fails-after-key-rotation", !resolution.IsApplied())
 			}
 		})
 	}
