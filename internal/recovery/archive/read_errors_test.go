@@ -35,7 +35,7 @@ func (c *testCluster) injectOpenError(node *testNode, cause syscall.Errno) (isRe
 func TestChunkIsFetchedAgainAfterAnyErrorOfItsFile(t *testing.T) {
 	for _, cause := range []syscall.Errno{syscall.ESTALE, syscall.ELOOP, syscall.EISDIR, syscall.EBADMSG} {
 		t.Run(cause.Error(), func(t *testing.T) {
-			runClusterTest(t, false, 4, func(t *testing.T, c *testCluster) {
+			runClusterTest(t, false, 4, func(_ *testing.T, c *testCluster) {
 				waitForQuiescence()
 				c.pruneAll()
 				node := c.nodes[7]
