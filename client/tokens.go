@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
@@ -99,9 +100,19 @@ type ApprovalRequest struct {
 	Status string `json:"status" enum:"approved,declined"`
 }
 
-// CreateToken returns a new token with its secret, which the node does not store.
+// CreateToken returns a new token with its secret, which the node does not store. An attempt whose response is lost can leave a
+// token that nobody can use. A later error then says so, and has IsInDoubt: revoke the name, and create the token again.
 func (c *Client) CreateToken(ctx context.Context, token TokenRequest) (Token, error) {
-	return postJSON[Token](ctx, c, "/v1/tokens", &token)
+	body, err := encodeBody(&token)
+	if err != nil {
+		return Token{}, err
+	}
+	isInDoubt := false
+	created, err := fetchJSON[Token](ctx, c, request{path: "/v1/tokens", body: body, isInDoubt: &isInDoubt})
+	if isInDoubt && HasCode(err, CodeNameConflict) {
+		err = fmt.Errorf("an earlier attempt of this call may have created token %q, whose secret is lost; compare its creation time, revoke it and repeat the call: %w", token.Name, err)
+	}
+	return created, err
 }
 
 // ListTokens returns the named tokens, including revoked ones, oldest first.

@@ -22,3 +22,4 @@ That costs one more fsync for such a request. The test is `TestEntryFromAnotherN
 
 **Considered for the crash, and not built.** The usage file could list the amounts of requests in progress, and a restart could lower the sum to what the ledger and the outbox show. That bound is too low if the outbox has lost records,
 or if the last request straddled midnight. A wrong refund would let a token exceed its limit, whereas the present error only refuses.
+The file is not rewritten after a request that spends its whole hold, so that recount would follow most restarts. After a rollback of the data directory, it would then forget the last client-signed batch.

@@ -8,11 +8,12 @@
 
 **Fix.** It defers revocations too, and suspends their tokens in memory, which get 503. Once its ledger is current, it takes them from the nodes that it still trusts. A restart loses the suspension, but also the [lease](revoked-token-reads-at-cut-off-node.md), which only the sender's next message renews.
 
-**Open.** It still stores a decline of a known approval at once, and sends the tokens' hashes. In a stall every node is behind, and a decline is confirmed only by that exchange.
+**Declines** were still stored at once, so the removed machine could end an approved payment. They are now deferred too, and their payments get 503 meanwhile. The node takes only the confirmation of a decline that it has itself.
 
-**Cost.** In a stall, a token that another node has revoked gets 503 instead of 401.
+**Cost.** In a stall, a token that another node has revoked gets 503 instead of 401. A decline at one of several nodes then gets 503 until the stall ends, or until it is sent to each node.
 
-**Test.** `TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts`.
+**Rejected.** A durable provisional decline, which the node confirms to its sender and drops if the ledger shows an earlier removal. With a wrong clock it could drop a confirmed one.
 
-**Considered for the decline, and not built.** The node could keep it with its arrival time, and drop it if the ledger later shows an earlier removal of its sender. It would then need a durable provisional state that it confirms to the sender and withholds from a third node.
-The present error only refuses one approved payment, whereas a wrongly dropped decline would pay one.
+**Left.** The node still sends the tokens' hashes and its declines to a machine whose removal it has missed. It has those tokens and approvals from before it fell behind, when that machine got them too.
+
+**Tests.** `TestNodeThatIsBehindTakesTokensOnlyFromANodeThatTheCurrentEpochTrusts`, `TestNodeThatIsBehindTakesADeclineOnlyFromANodeThatItStillTrusts`.

@@ -10,6 +10,7 @@
 
 **Cost.** A payment that ends unpaid while such a node is down stays counted for that day.
 
-**Left.** A token whose `expires_at` release 0.3.0 has dropped still gets 401, unless another node has it.
+**Expiries.** Release 0.3.0 also drops `expires_at`, after which the token was listed as valid and got 401. The file `expiries`, which that release leaves alone, now restores it (`TestExpirySurvivesATokensFileThatRelease030HasRewritten`).
+An expiry that was dropped before this release first opened the directory is lost, unless another node has it.
 
 **Tests.** `TestSumOfTheLastReleaseGetsNoEarlierRefund`, `TestLostSumIsNotLoweredByEarlierRefunds`.

@@ -34,8 +34,7 @@ var apiReproducers = map[string]func(*testing.T) bool{
 	"undecryptable-memo-is-final":        isUndecryptableMemoPaid,
 	"audit-omits-checks":                 isUnsignedTransferAudited,
 
-	"removed-machine-reaches-lagging-node": isDeclineOfRemovedNodeStored,
-	"daily-limit-overcharges":              isInterruptedRequestCharged,
+	"daily-limit-overcharges": isInterruptedRequestCharged,
 
 	"signed-offers-are-not-recoverable": isLostOfferPaidButUnlisted,
 

@@ -14,7 +14,6 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
-	"github.com/lindqvist-cooperative/ledger/internal/server/tokenstore"
 )
 
 // createClerk creates the token "clerk" at node, and returns its secret.
@@ -100,19 +99,4 @@ func isDeclineUnconfirmedAfterRestore(t *testing.T) bool {
 	requireCode(t, client.CodeUnavailable, err)
 	require.ErrorContains(t, err, "may have sent its payment")
 	return true
-}
-
-func isDeclineOfRemovedNodeStored(t *testing.T) bool {
-	testLedger := apitest.NewLedgerWithSecondary(t)
-	primary, removed := testLedger.Nodes[0], testLedger.Nodes[1]
-	clerk := connectWithSecret(primary, createClerk(t, primary, client.TokenLimit{Currency: "USD", ApprovalThreshold: "1"}))
-	requireCode(t, client.CodeApprovalRequired, getError(clerk.SubmitTransfer(t.Context(), newTransfer(), client.Options{})))
-	testLedger.SendTokens(primary, removed)
-	requireValue(removed.Tokens.DecideApproval(removed.Tokens.FindToken(removed.Token), removed.Tokens.ListApprovals()[0].ID, client.ApprovalDeclined))
-	require.Equal(t, tokenstore.Waiting, primary.Tokens.ListApprovals()[0].Decision)
-	for _, part := range requireValue(removed.Tokens.ExportState()) {
-		require.NoError(t, primary.Tokens.ImportStateWhileBehind(protocoltest.GetSigner(0, "secondary identity").GetPublicKey(), part))
-	}
-	primary.Tokens.ImportDeferred(nil) // The current epoch trusts no other node.
-	return primary.Tokens.ListApprovals()[0].Decision == tokenstore.Declined
 }

@@ -116,6 +116,8 @@ func (s *Store) requestApprovalLocked(token *Token, id protocol.Hash, payment Pa
 	approval, isKnown := s.approvals[id]
 	name, bounds := token.GetName(), token.findLimit(payment.Currency)
 	switch {
+	case approval.Decision == Approved && s.hasDeferredDeclineLocked(id):
+		return ErrDeferred
 	case s.isInForce(approval) && !payment.omitsApprover(approval):
 		return nil
 	case approval.Decision == Declined:

@@ -8,7 +8,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// A node that is behind takes no new token, revocation or approval, because their sender may have been removed as compromised. It
+// A node that is behind takes no new token, revocation, approval or decline, because their sender may have been removed as compromised. It
 // keeps them in memory until its ledger is current. See journal/bugs/catch-up-trusts-removed-secondary.md.
 
 // ErrDeferred means that another node of the member may hold a token or an approval that this one has not taken yet.
@@ -20,8 +20,8 @@ type deferredState struct {
 	approvals map[protocol.Hash]Approval
 }
 
-// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only the declines of known
-// approvals, and keeps the rest for ImportDeferred. Until then, a revocation suspends its token.
+// ImportStateWhileBehind is ImportState for a sender that may have been removed. It takes only the confirmations of this
+// node's declines, and keeps the rest for ImportDeferred. Until then, a revocation suspends its token, and a decline its approval.
 func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []byte) error {
 	part, err := decodePart(encodedPart)
 	if err != nil {
@@ -41,7 +41,7 @@ func (s *Store) ImportStateWhileBehind(sender protocol.PublicKey, encodedPart []
 	}
 	s.suspendTokensLocked(part.Tokens)
 	part.Tokens, part.Report = nil, nil
-	part.Approvals = slices.DeleteFunc(selectDeclines(part.Approvals), func(approval Approval) bool { return s.approvals[approval.ID].ID != approval.ID })
+	part.Approvals = slices.DeleteFunc(selectDeclines(part.Approvals), func(approval Approval) bool { return s.approvals[approval.ID].Decision != Declined })
 	s.mutex.Unlock()
 	return s.importPart(sender, part)
 }
@@ -71,6 +71,16 @@ func (s *Store) suspendTokensLocked(records []tokenRecord) {
 			token.isSuspended.Store(true)
 		}
 	}
+}
+
+// hasDeferredDeclineLocked reports whether a decline of the approval with id awaits ImportDeferred.
+func (s *Store) hasDeferredDeclineLocked(id protocol.Hash) bool {
+	for _, deferred := range s.deferred {
+		if deferred.approvals[id].Decision == Declined {
+			return true
+		}
+	}
+	return false
 }
 
 // IsSuspended reports whether another node has revoked t, and this one does not know yet whether that node is still the member's.

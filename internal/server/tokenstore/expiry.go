@@ -79,6 +79,31 @@ func (s *Store) deleteExpiredTokensLocked() {
 	}
 }
 
+// captureExpiries returns the content of the expiries file, which release 0.3.0 leaves unchanged when it rewrites the tokens without them.
+func (s *Store) captureExpiries() map[protocol.Hash]time.Time {
+	expiries := map[protocol.Hash]time.Time{}
+	for hash, token := range *s.tokensByHash.Load() {
+		if token.HasExpiry() {
+			expiries[hash] = token.Request.ExpiresAt
+		}
+	}
+	return expiries
+}
+
+// restoreExpiries completes records with expiries, and reports whether that has the expiry of each.
+func restoreExpiries(records []tokenRecord, expiries map[protocol.Hash]time.Time) (isComplete bool) {
+	isComplete = true
+	for index := range records {
+		defined := &records[index].Definition
+		if expiresAt, isStored := expiries[defined.Hash]; isStored {
+			defined.Request.ExpiresAt = expiresAt
+		} else if !defined.Request.ExpiresAt.IsZero() {
+			isComplete = false
+		}
+	}
+	return isComplete
+}
+
 // restoreExpiry returns the replacement of a token whose expiry release 0.3.0 has dropped. A revocation of either ends both.
 func (s *Store) restoreExpiry(token *Token, expiresAt time.Time) *Token {
 	restored := &Token{definition: token.definition, config: &s.config, credential: token.credential, Validity: token.Validity, endValidity: token.endValidity}

@@ -123,5 +123,5 @@ func (s *Store) CheckWrites() error {
 	if len(*s.tokensByHash.Load()) == 0 {
 		return nil
 	}
-	return cmp.Or(s.stateFile.checkWrites(), s.usageFile.checkWrites())
+	return cmp.Or(s.stateFile.checkWrites(), s.usageFile.checkWrites(), s.expiriesFile.checkWrites())
 }

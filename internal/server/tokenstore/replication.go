@@ -172,7 +172,7 @@ func (s *Store) syncFiles() error {
 	if err := s.usageFile.syncChanges(); err != nil {
 		return err
 	}
-	return s.stateFile.syncChanges()
+	return cmp.Or(s.stateFile.syncChanges(), s.expiriesFile.syncChanges())
 }
 
 func (s *Store) mergeState(state sharedState) {
@@ -185,9 +185,10 @@ func (s *Store) mergeState(state sharedState) {
 }
 
 func (s *Store) mergeTokensLocked(records []tokenRecord) {
-	tokens, isChanged := maps.Clone(*s.tokensByHash.Load()), false
+	tokens, isChanged, hasNewExpiry := maps.Clone(*s.tokensByHash.Load()), false, false
 	for _, record := range records {
 		token := tokens[record.Definition.Hash]
+		hasNewExpiry = hasNewExpiry || ((token == nil || !token.HasExpiry()) && !record.Definition.Request.ExpiresAt.IsZero())
 		if token == nil && s.isPastRetention(record, len(tokens)+1) {
 			s.deleteUsagesLocked(&record.Definition)
 			continue
@@ -213,5 +214,8 @@ func (s *Store) mergeTokensLocked(records []tokenRecord) {
 		revokeDescendants(slices.Collect(maps.Values(tokens)))
 		s.tokensByHash.Store(&tokens)
 		s.stateFile.version.Add(1)
+		if hasNewExpiry {
+			s.expiriesFile.version.Add(1)
+		}
 	}
 }

@@ -65,10 +65,10 @@ type Store struct {
 	config Config
 	root   *Token
 	// tokensByHash is replaced on each change, so that authentication takes no lock.
-	tokensByHash               atomic.Pointer[map[protocol.Hash]*Token]
-	stateFile, usageFile       stateFile
-	wasShared, isTimeConfirmed atomic.Bool
-	openedAt                   time.Time // Only its monotonic reading is used.
+	tokensByHash                       atomic.Pointer[map[protocol.Hash]*Token]
+	stateFile, usageFile, expiriesFile stateFile
+	wasShared, isTimeConfirmed         atomic.Bool
+	openedAt                           time.Time // Only its monotonic reading is used.
 
 	mutex     sync.Mutex
 	approvals map[protocol.Hash]Approval
@@ -114,7 +114,8 @@ func Open(config Config) (*Store, error) {
 		config: &s.config, name: "usage", capture: func() any { return s.captureUsage() },
 		lossConsequence: "tokens with a daily limit can then pay through this node from the next day",
 	}
-	state, usage := sharedState{}, usageState{}
+	s.expiriesFile = stateFile{config: &s.config, name: "expiries", capture: func() any { return s.captureExpiries() }}
+	state, usage, expiries := sharedState{}, usageState{}, map[protocol.Hash]time.Time{}
 	if err := errors.Join(s.stateFile.readValue(&state), s.usageFile.readValue(&usage)); err != nil {
 		return nil, fmt.Errorf("open the tokens in %s: %w", config.Directory, err)
 	}
@@ -123,7 +124,12 @@ func Open(config Config) (*Store, error) {
 		usage.StartTime, usage.Records, usage.IdentityKeys, usage.FileID = time.Time{}, nil, nil, ""
 	}
 	s.restoreUsage(usage)
+	_ = s.expiriesFile.readValue(&expiries) // An unreadable file is written again from the tokens.
+	hasAllExpiries := restoreExpiries(state.Tokens, expiries)
 	s.mergeState(state)
+	if !hasAllExpiries {
+		_ = s.expiriesFile.syncChanges() // CheckWrites reports and repeats a failed write.
+	}
 	for _, id := range usage.HeldApprovalIDs {
 		s.markApprovalUsedLocked(id)
 	}
