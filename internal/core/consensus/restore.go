@@ -112,6 +112,10 @@ func (c *Core) restoreDAG(now time.Time, head protocol.Checkpoint) (*dag.Block, 
 	retentionSlot := c.dag.GetRetentionSlot(head.Slot)
 	c.fetcher.SetRetentionSlot(retentionSlot)
 	err := c.config.Blocks.ScanRecords(retentionSlot, func(header *protocol.Header, record []byte) error {
+		// The state is older than the blocks, as after its loss. This block and its descendants are fetched again in their epoch.
+		if header.Anchor.View.Epoch > c.network.GetCurrentEpoch().Number {
+			return nil
+		}
 		c.registerHeader(header)
 		c.fetcher.RegisterBlock(header)
 		block, err := c.dag.Restore(header, record)
