@@ -21,6 +21,9 @@ const (
 	// probeCount is the number of signers asked until one has a useful snapshot. It keeps a stall of
 	// finality, in which every node's head is old, from causing all-to-all traffic.
 	probeCount = 2
+	// minReplaySpeed is the ledger time per elapsed time below which a replay of pruned history counts as no progress.
+	// Its only source can be Byzantine, and can then at most double the outage.
+	minReplaySpeed = 2
 )
 
 // joinState is what decides between a replay and a snapshot.
@@ -33,6 +36,19 @@ type joinState struct {
 	// outrunAt is when the signers first attested a snapshot above headHeight, or zero.
 	outrunAt time.Time
 	warnedAt time.Time // When confirmSnapshot last logged that confirmations are missing.
+	// slowSince is the advance since which an old head has stayed below minReplaySpeed, or zero. slowHeadTime is its ledger time then.
+	slowSince, slowHeadTime time.Time
+}
+
+func (j *joinState) recordAdvance(height uint64, headTime time.Time) {
+	j.headHeight, j.advancedAt, j.outrunAt = height, time.Now(), time.Time{}
+	if j.slowSince.IsZero() || headTime.Sub(j.slowHeadTime) >= minReplaySpeed*time.Since(j.slowSince) {
+		j.slowSince, j.slowHeadTime = time.Now(), headTime
+	}
+}
+
+func (j *joinState) isSlowFor(duration time.Duration) bool {
+	return !j.slowSince.IsZero() && time.Since(j.slowSince) >= duration
 }
 
 // GetActivity says why the node must not replay history now, or returns "".
@@ -77,21 +93,22 @@ func (s *Service) hasUsefulOffer(offers map[protocol.MemberIndex]*Offer) bool {
 // joinIfBehind downloads a snapshot if the node needs one, and then returns ErrRestart.
 func (s *Service) joinIfBehind(ctx context.Context) error {
 	join := &s.join
-	if height := s.State.GetHead().Height; height != join.headHeight {
-		join.headHeight, join.advancedAt, join.outrunAt = height, time.Now(), time.Time{}
+	if head := s.State.GetHead(); head.Height != join.headHeight {
+		join.recordAdvance(head.Height, s.Network.GetSlotTime(head.Checkpoint.Slot))
 		s.unattestedWarning.Store(nil)
 	}
 	if time.Since(join.undecidedSince) > decisionTimeout {
 		s.isUndecided.Store(false)
 	}
 	if !s.isHeadOld() {
+		join.slowSince = time.Time{}
 		if s.isUndecided.Store(false); !join.isJoining || join.headHeight == 0 {
 			return nil
 		}
 		join.isJoining = false
 		return s.Directory.removeFile(joiningFileName)
 	}
-	if !join.isJoining && time.Since(join.advancedAt) < prunedTimeout {
+	if !join.isJoining && time.Since(join.advancedAt) < prunedTimeout && !join.isSlowFor(contestedPrunedTimeout) {
 		return nil
 	}
 	otherOffers := offersBySigner{}
@@ -153,6 +170,9 @@ func (s *Service) joinIfBehind(ctx context.Context) error {
 
 // isHistoryUnavailable does not rely on the signers' claims alone: one that was a subscriber has only filtered blocks of that time.
 func (s *Service) isHistoryUnavailable(attested tally) bool {
+	if attested.prunedCount >= attested.threshold && s.join.isSlowFor(contestedPrunedTimeout) {
+		return true
+	}
 	timeout := contestedPrunedTimeout
 	if attested.prunedCount == attested.validCount {
 		timeout = prunedTimeout

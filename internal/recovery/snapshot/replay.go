@@ -8,14 +8,14 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// claimedHistoryTimeout is how long a node that keeps all history waits, without progress, for a member
+// claimedHistoryTimeout is how long a node that keeps all history waits, below minReplaySpeed, for a member
 // that claims to hold what it lacks. It bounds the delay that a false claim causes.
 const claimedHistoryTimeout = 5 * time.Minute
 
 // joinUnlessReplayable downloads the attested snapshot, unless this node keeps all history and any
 // holder of its epoch can supply the part that the signers have pruned.
 func (s *Service) joinUnlessReplayable(ctx context.Context, attested tally) error {
-	if s.Retention > 0 || s.isReplayLong(attested.snapshot) || time.Since(s.join.advancedAt) >= claimedHistoryTimeout {
+	if s.Retention > 0 || s.isReplayLong(attested.snapshot) || time.Since(s.join.advancedAt) >= claimedHistoryTimeout || s.join.isSlowFor(claimedHistoryTimeout) {
 		return s.joinFrom(ctx, attested)
 	}
 	// The requests also connect this node to every member, and catch-up asks only connected ones.

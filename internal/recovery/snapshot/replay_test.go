@@ -24,6 +24,43 @@ func TestNodeThatKeepsAllHistoryWaitsForTheOnlyMemberThatHasIt(t *testing.T) {
 	requireDownload(t, node)
 }
 
+func TestSlowReplayOfPrunedHistoryEndsInASnapshot(t *testing.T) {
+	for name, test := range map[string]struct {
+		retention, elapsedTime, replayedTime time.Duration
+		isPruned, expectsDownload            bool
+	}{
+		"slower than the ledger":         {time.Hour, contestedPrunedTimeout, 0, true, true},
+		"barely faster than the ledger":  {time.Hour, contestedPrunedTimeout, contestedPrunedTimeout * 3 / 2, true, true},
+		"fast":                           {time.Hour, contestedPrunedTimeout, 10 * contestedPrunedTimeout, true, false},
+		"the signers have that history":  {time.Hour, contestedPrunedTimeout, 0, false, false},
+		"keeps all history":              {0, contestedPrunedTimeout, 0, true, false},
+		"keeps all history, long enough": {0, claimedHistoryTimeout, 0, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t)
+			signers, node := cluster.startSigners(6), cluster.startNode(testJoiner, vfs.NewMem())
+			if cluster.commitUpTo(node, 2); test.isPruned {
+				cluster.commitAndPrune(signers[1:], 24)
+			} else {
+				cluster.extendChain(24)
+			}
+			for _, signer := range signers {
+				cluster.commitUpTo(signer, len(cluster.diffs))
+			}
+			node.Retention = test.retention
+			node.isUndecided.Store(true) // Every signer is asked.
+			headTime := node.Network.GetSlotTime(node.State.GetHead().Checkpoint.Slot)
+			node.join = joinState{headHeight: 2, undecidedSince: time.Now(), slowSince: time.Now().Add(-test.elapsedTime), slowHeadTime: headTime.Add(-test.replayedTime)}
+			cluster.commitUpTo(node, 3)
+			if err := node.joinIfBehind(t.Context()); test.expectsDownload {
+				require.ErrorIs(t, err, ErrRestart)
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
 func TestNodeTakesASnapshotIfNobodyServesTheHistoryThatTheSignersClaim(t *testing.T) {
 	cluster := newTestCluster(t)
 	cluster.startSigners(24)
