@@ -129,7 +129,11 @@ func (s *Service) fetchProvenEntries(ctx context.Context, first, end uint64) ([]
 	if err != nil {
 		return nil, err
 	}
-	received, isFound := s.fetchFromHolders(ctx, pageRequest{Range: Range{first, end}, ledgerSize: ledgerSize, isCore: true}, root)
+	request := pageRequest{Range: Range{first, end}, ledgerSize: ledgerSize, isCore: true}
+	if first < s.State.GetLogFormat().UntimedEntryCount {
+		return s.fetchUntimedEntries(ctx, request, root), ctx.Err()
+	}
+	received, isFound := s.fetchFromHolders(ctx, request, root)
 	if !isFound {
 		return nil, ctx.Err()
 	}
