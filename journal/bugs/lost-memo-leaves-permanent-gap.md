@@ -1,11 +1,15 @@
-# One lost memo leaves a permanent gap after a snapshot
+# One lost memo left a permanent gap after a snapshot
 
-Found by an independent tester (a model), testing the fixes of storage and recovery. It is open.
+Found by an independent tester (a model), testing the fixes of storage and recovery.
 
 **Symptom.** A ledger had [continued without one memo](newest-backup-of-subscriber-is-lost.md). Its debtor then lost its disk again, after every node had pruned. That node's gap of 26 entries never closed, so its events got 410 and it refused payment files.
 
-**Cause.** The backfill takes no page that lacks an envelope of the member, and its count of the member's entries then never completes.
+**Cause.** The backfill took no page that lacked an envelope of the member, and its count of the member's entries then never completed.
 
-**Why it is open.** A faulty source must not be able to strip a memo. The backfill therefore needs evidence that no keeper has the envelope, and a way to add it later. Both are new protocol steps.
+**Fix.** The archive's poll is the evidence that an envelope is lost: no node claims the entry whole, although all of its keepers, a quorum of the signers and its active parties have responded. A whole page may then lack it. The backfill asks for whole pages only after five rounds in which no peer has supplied an own entry, and an envelope that it has staged always takes precedence. No message changed.
 
-**Test.** `TestKnownIssueOfALostMemoStillShows`.
+**Rejected.** Two thirds of the keepers. The only honest holder could be among the silent ones.
+
+**Cost.** The node downloads whole pages from the gap's end down to the lost memo. One silent keeper delays that until it returns or is suspended. An envelope that turns up later is shown only by a node whose archive holds that segment.
+
+**Tests.** `TestBackfillPassesAMemoThatWasLostWithEveryDisk`, `TestBackfillTakesAnEntryWithoutItsEnvelopeOnlyIfThatIsLost`, `TestEnvelopeIsLostOnlyIfEveryNodeThatShouldHaveItLacksIt`.

@@ -24,6 +24,6 @@ The entry is then stored with its memo's descriptor. Responses set `is_memo_unre
 
 **Cost.** An override resumes up to 3 s later if a subscriber is down. Lost memos cost 10 s per minute of such history. The state store no longer refuses a commit that lacks an own envelope, so the replica's check is the only one.
 
-**Left.** The backfill and the check of an unauthenticated backup still require every own memo. A node that skips a lost memo with a snapshot therefore keeps a gap. The check of payment files [compares the fingerprint](file-with-lost-memo-pays-twice.md) of such an entry.
+**Left.** The check of an unauthenticated backup still requires every own memo. The backfill [passes a lost one](lost-memo-leaves-permanent-gap.md). The check of payment files [compares the fingerprint](file-with-lost-memo-pays-twice.md) of such an entry.
 
 **Tests.** `TestLedgerContinuesFromTheNewestBackupOfASubscriber`, `TestLedgerContinuesFromASubscribersBackupWithoutTheLostMemos`, `TestBlockIsTakenWithoutOwnEnvelopesOnlyIfAQuorumLacksThem`.

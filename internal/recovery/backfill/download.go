@@ -229,7 +229,7 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 	switch {
 	case err != nil:
 	case verdict == slotsConfirmed:
-		err = s.State.FillGap(page, certificate)
+		err = s.State.FillGapWithLostEnvelopes(page, certificate, s.IsEnvelopeLost)
 	case verdict >= s.getMinVerdict() && ctx.Err() == nil: // The end of ctx makes holders look silent.
 		err = s.State.FillGapWithDisputedSlots(page, certificate, maxFirstSlot)
 	case verdict == slotsRefuted:

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/codec"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
@@ -44,6 +45,8 @@ type Config struct {
 	Archive *archive.Store
 	// ListArchivingPeers, unless nil, returns the peers that claim the entry at position with its envelope.
 	ListArchivingPeers func(position uint64) []protocol.MemberIndex
+	// IsEnvelopeLost, unless nil, is that of archive.Service.
+	IsEnvelopeLost func(ledger.Entry) bool
 	// Peers, unless nil, spares the recovery of the member's entries the timeouts of disconnected peers.
 	Peers protocol.PeerView
 	// IsStateUnconfirmed, unless nil, is that of snapshot.Service.

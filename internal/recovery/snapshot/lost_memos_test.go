@@ -8,29 +8,31 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger/ledgertest"
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
-func TestKnownIssueOfALostMemoStillShows(t *testing.T) {
-	require.False(t, hasGapAfterBackfill(t, false))
-	testtier.RequireKnownIssue(t, "lost-memo-leaves-permanent-gap", hasGapAfterBackfill(t, true))
-}
-
-// hasGapAfterBackfill joins from a snapshot. With isMemoLost, no source has the envelope of one of the joiner's entries.
-func hasGapAfterBackfill(t *testing.T, isMemoLost bool) (hasGap bool) {
+func TestBackfillTakesAnEntryWithoutItsEnvelopeOnlyIfThatIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newMemoCluster(t)
-		time.Sleep(time.Until(cluster.fixture.Genesis.StartTime.Add(time.Hour)))
-		if isMemoLost {
-			cluster.diffs[1].Blocks[0] = ledgertest.FilterBlock(cluster.diffs[1].Blocks[0], 2)
+		cluster := newVersion4Cluster(t)
+		cluster.addPayments(agedBlockCount, 1, 1)
+		cluster.diffs[1].Blocks[0] = ledgertest.FilterBlock(cluster.diffs[1].Blocks[0], 2)
+		signers := cluster.startSigners(0)
+		joiner := cluster.joinFromSnapshot()
+		(&recovery{duration: 5 * time.Minute, isEnvelopeLost: func(ledger.Entry) bool { return false }}).run(t, joiner, signers...)
+		require.Equal(t, 1, joiner.State.CountGaps())
+
+		// The last source lacks a second envelope, which the node has staged from the others.
+		cluster.diffs[2].Blocks[0] = ledgertest.FilterBlock(cluster.diffs[2].Blocks[0], 2)
+		source := cluster.startNode(3, vfs.NewMem())
+		cluster.commitUpTo(source, len(cluster.diffs))
+		(&recovery{isEnvelopeLost: func(ledger.Entry) bool { return true }}).run(t, joiner, source)
+		require.Zero(t, joiner.State.CountGaps())
+		entries, err := joiner.State.ReadMemberEntries(0, 1000)
+		require.NoError(t, err)
+		require.Len(t, entries, agedBlockCount)
+		for index, entry := range entries {
+			require.Equal(t, index == 1, entry.Operation.LacksEnvelope(), "entry %d", index)
 		}
-		signers, joiner := cluster.startSigners(0), cluster.startNode(testJoiner, vfs.NewMem())
-		requireDownload(t, joiner)
-		joiner = cluster.restartNode(joiner)
-		cluster.commitUpTo(joiner, len(cluster.diffs))
-		new(recovery).run(t, joiner, signers[0], signers[2], signers[3]) // Signer 1 is the debtor.
-		hasGap = len(joiner.State.GetCoverage().Gaps) > 0
 	})
-	return hasGap
 }

@@ -51,19 +51,42 @@ func HashSlots(entries []ledger.Entry) protocol.Hash {
 // with their balances and proofs. certificate is that of a head of this store, and page is proven in its
 // ledger. The caller vouches for the entries' slots. One goroutine may call it.
 func (s *repairer) FillGap(page ProvenPage, certificate *protocol.Certificate) error {
-	return s.fillGap(page, certificate, func(Gap) (protocol.Slot, bool) { return page.Entries[0].Slot, false })
+	return s.FillGapWithLostEnvelopes(page, certificate, nil)
+}
+
+// FillGapWithLostEnvelopes is FillGap, but also takes each own entry without its envelope for which isLost, unless nil, holds.
+func (s *repairer) FillGapWithLostEnvelopes(page ProvenPage, certificate *protocol.Certificate, isLost func(ledger.Entry) bool) error {
+	return s.fillGap(page, certificate, isLost, func(Gap) (protocol.Slot, bool) { return page.Entries[0].Slot, false })
+}
+
+// completeEnvelopes gives the own entries of page the envelopes that are staged. It returns ErrInvalidPage if another is missing and not lost.
+func (s *repairer) completeEnvelopes(page ProvenPage, isLost func(ledger.Entry) bool) error {
+	for index, entry := range page.Entries {
+		missingErr := memberhistory.CheckEnvelope(s.config.Self, entry)
+		if missingErr == nil {
+			continue
+		}
+		staged, _, err := s.readLastStagedEntries(entry.Position, entry.Position+1)
+		switch {
+		case err != nil:
+			return err
+		case len(staged) > 0:
+			page.Entries[index] = staged[0]
+		case isLost == nil || !isLost(entry):
+			return fmt.Errorf("%w: %w", ErrInvalidPage, missingErr)
+		}
+	}
+	return nil
 }
 
 // fillGap takes from boundSlots an upper bound of the page's first slot, and whether its slots are disputed.
-func (s *repairer) fillGap(page ProvenPage, certificate *protocol.Certificate, boundSlots func(Gap) (protocol.Slot, bool)) error {
+func (s *repairer) fillGap(page ProvenPage, certificate *protocol.Certificate, isLost func(ledger.Entry) bool, boundSlots func(Gap) (protocol.Slot, bool)) error {
 	gap, err := findEndedGap(page.Entries, s.GetCoverage().Gaps)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidPage, err)
 	}
-	for _, entry := range page.Entries {
-		if err := memberhistory.CheckEnvelope(s.config.Self, entry); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidPage, err)
-		}
+	if err := s.completeEnvelopes(page, isLost); err != nil {
+		return err
 	}
 	// The archive comes first, so that every entry of the member history has its proof after a crash.
 	if err := s.archive.useDatabase(func(database *pebbledb.DB) error { return s.archivePage(database, page, certificate, false) }); err != nil {

@@ -23,7 +23,7 @@ var ErrInvalidConfirmation = errors.New("invalid confirmation of slots")
 // FillGapWithDisputedSlots is FillGap for a page whose slots are unconfirmed. Its true first slot is at most maxFirstSlot.
 // The log root proves all else.
 func (s *repairer) FillGapWithDisputedSlots(page ProvenPage, certificate *protocol.Certificate, maxFirstSlot protocol.Slot) error {
-	return s.fillGap(page, certificate, func(gap Gap) (protocol.Slot, bool) { return min(maxFirstSlot, gap.EndSlot-1), true })
+	return s.fillGap(page, certificate, nil, func(gap Gap) (protocol.Slot, bool) { return min(maxFirstSlot, gap.EndSlot-1), true })
 }
 
 // ConfirmSlots durably ends disputed, one of GetDisputedRanges, at firstPosition, and returns the rest, which is empty if it has

@@ -15,7 +15,7 @@ func IsParty(member protocol.MemberIndex, operation *protocol.Operation) bool {
 }
 
 // CheckEnvelope returns memo.ErrDetached if entry lacks an envelope that is addressed to member. A history takes such an entry
-// only from a commit, after the catch-up has found the envelope to be lost.
+// only after the catch-up or the backfill has found the envelope to be lost.
 func CheckEnvelope(member protocol.MemberIndex, entry ledger.Entry) error {
 	if entry.Operation.LacksEnvelope() && entry.Operation.IsParty(member) {
 		return fmt.Errorf("the entry of member %d at position %d: %w", member, entry.Position, memo.ErrDetached)
