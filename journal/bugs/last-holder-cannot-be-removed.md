@@ -8,8 +8,10 @@ Found by an independent tester (a model), testing the known issues. The reproduc
 
 **Fix.** It refuses only while one of the removed signers of that epoch is silent or claims a part of the range, or the range is too new for the inventories.
 
-That left a signer that never responds again, and a Byzantine one that serves only samples. So the guard also ignores a member that has been suspended for 504 merge depths of ledger time, 7 days by default. A suspended member can still hand its entries over, and its error names that time.
+That leaves a signer that never responds again, and a Byzantine one that serves only samples. The members replace its keys by a vote, which ends its access, and run an empty node with the new keys. That node reports that it lacks the range, and the removal passes. The refusal and the runbook name this step.
 
-**Cost.** After those 7 days, the members can vote a last copy away. The status still counts its entries as unconfirmed or unavailable.
+**Withdrawn.** The guard also ignored a member after 7 days of suspension. An honest holder that was down for that long could then be removed with the last copy, although release 0.4.0 promises that it cannot.
 
-**Tests.** `TestSignersThatLackLostEntriesCanBeRemoved`, `TestLastHolderCanBeRemovedAfterALongSuspension`.
+**Cost.** Removing such a member takes one more vote, and an empty node for a few minutes.
+
+**Tests.** `TestSignersThatLackLostEntriesCanBeRemoved`, `TestSilentLastHoldersAreRemovedOnceEmptyNodesHaveTheirReplacedKeys`. `TestSuspendedLastHolderIsRemovedOnlyOnceItsNodeLacksTheEntries` replaces the test of the 7 days; a second model reviewed that replacement.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,12 +101,15 @@ func (s *Service) countHandoverEntries() uint64 {
 	return 0
 }
 
+// lostHolderAdvice ends each refusal of CheckRemovals. No duration shows that a silent member has lost its copy.
+const lostHolderAdvice = "to give those entries up, replace the keys of each member that never hands them over, and run an empty node with the new keys"
+
 // CheckRemovals refuses next if the archive needs a member that it removes, since no node connects to a removed member. A range needs
 // no such member once more than a third of its keepers in next hold it, one of which is honest. It can take up to the response timeout.
 func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 	var removed []protocol.MemberIndex
 	for index, member := range current.Members {
-		if member.State != protocol.MemberRemoved && next.Members[index].State == protocol.MemberRemoved && !s.hasSuspensionLasted(protocol.MemberIndex(index)) {
+		if member.State != protocol.MemberRemoved && next.Members[index].State == protocol.MemberRemoved {
 			removed = append(removed, protocol.MemberIndex(index))
 		}
 	}
@@ -130,7 +132,7 @@ func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 			}
 			isNeeded := positions.End > assessed.settledSize || slices.ContainsFunc(removed, mayHold)
 			if err := governance.CheckRemovals(epoch.Configuration, current, next); err != nil && isNeeded {
-				return fmt.Errorf("%w, once their keepers hold the positions %d to %d, or they have been suspended for %s", err, positions.First, positions.End-1, s.getMaxHandoverDuration())
+				return fmt.Errorf("%w, once their keepers hold the positions %d to %d; %s", err, positions.First, positions.End-1, lostHolderAdvice)
 			}
 			signers := slices.DeleteFunc(slices.Clone(epoch.Signers), func(signer protocol.MemberIndex) bool { return next.Members[signer].State == protocol.MemberRemoved })
 			exposed := newRanges(Range{positions.First, min(positions.End, assessed.settledSize)})
@@ -149,22 +151,6 @@ func (s *Service) CheckRemovals(current, next *protocol.Configuration) error {
 		})
 	}
 	return group.Wait()
-}
-
-// getMaxHandoverDuration returns how long a suspended member can delay its removal by not handing its entries over: 7 days by default.
-func (s *Service) getMaxHandoverDuration() time.Duration { return 504 * s.mergeDepth }
-
-// hasSuspensionLasted reports whether member has been suspended for getMaxHandoverDuration, by the ledger's time.
-func (s *Service) hasSuspensionLasted(member protocol.MemberIndex) bool {
-	headTime := s.Network.GetSlotTime(s.State.GetHead().Checkpoint.Slot)
-	for _, transition := range slices.Backward(s.State.GetTransitions()) {
-		if members := transition.Configuration.Members; int(member) >= len(members) || members[member].State != protocol.MemberSuspended {
-			break
-		} else if headTime.Sub(s.Network.GetSlotTime(transition.Certificate.Checkpoint.Slot)) >= s.getMaxHandoverDuration() {
-			return true
-		}
-	}
-	return false
 }
 
 // listUnkeptRanges returns the positions that at most a third of their keepers in next hold, by inventories.
@@ -205,6 +191,6 @@ func (s *Service) checkHoldsNone(ctx context.Context, member protocol.MemberInde
 		return nil
 	}
 	return fmt.Errorf("%s holds the positions %d to %d of the archive, and at most a third of their remaining keepers do, expected more; "+
-		"suspend the member first, and remove it once the status shows no unconfirmed entry, or %s later",
-		s.Network.GetCurrentEpoch().GetMemberName(member), sampled.First, sampled.End-1, s.getMaxHandoverDuration())
+		"suspend the member first, and remove it once the status shows no unconfirmed entry; %s",
+		s.Network.GetCurrentEpoch().GetMemberName(member), sampled.First, sampled.End-1, lostHolderAdvice)
 }

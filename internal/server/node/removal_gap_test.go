@@ -2,6 +2,8 @@ package node
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -72,6 +75,53 @@ func TestRemovedMemberRecoversFromABackupThatPrecedesTheSignersBase(t *testing.T
 	})
 	c.requireMemo(removed, debit, debit.Memo)
 	c.requireMemo(removed, credit, credit.Memo)
+}
+
+func TestSilentLastHoldersAreRemovedOnceEmptyNodesHaveTheirReplacedKeys(t *testing.T) {
+	testtier.RequireFull(t)
+	const memberCount, lostCount = 7, 3 // The one that remains is no third of the first epoch's signers.
+	c := startPruningCluster(t, memberCount, memberCount)
+	lost := c.payWithMemo(0, 1)
+	c.waitForPruning(*lost.Position)
+	for _, running := range c.nodes {
+		running.stopNode()
+		require.NoError(t, os.RemoveAll(filepath.Join(running.config.DataDirectory, archiveDirectoryName)))
+	}
+	for member, stopped := range c.nodes {
+		c.nodes[member] = c.startNode(protocol.MemberIndex(member), stopped.config)
+	}
+	c.waitUntilReady()
+	suspension, removal := &governance.Change{}, &governance.Change{}
+	for member := range protocol.MemberIndex(lostCount) {
+		removal.Remove = append(removal.Remove, c.nodes[member].config.Member)
+		suspension.Roles = append(suspension.Roles, governance.Roles{Member: c.nodes[testSignerCount+member].config.Member, IsSigner: true, IsProducer: true})
+	}
+	suspension.Suspend = removal.Remove
+	c.submitVotes(3, governance.ActionPropose, suspension, 2, 3, 4, 5, 6)
+	c.submitVotes(3, governance.ActionReady, suspension, 3, 4, 5, 6)
+	c.waitForStatus("the suspension", func(status client.StatusReport) bool { return status.Checkpoint.Epoch == 1 })
+	for _, holder := range c.nodes[:lostCount] {
+		holder.stopNode()
+	}
+	c.nodes[3].waitUntil(t, "a poll", func(status client.StatusReport) bool { return status.Archive.UnavailableEntryCount > 0 })
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		require.ErrorContains(t, c.submitAction(3, 3, governance.Action{Type: governance.ActionPropose, Change: removal}), "replace the keys")
+	}, testTimeout, time.Second)
+
+	replacement := &governance.Change{}
+	for member := range protocol.MemberIndex(lostCount) {
+		config := &c.nodes[member].config
+		config.DataDirectory, config.TokensDirectory, config.Keys.Identity = t.TempDir(), t.TempDir(), protocoltest.GetSeed(member, "replaced identity")
+		replacement.Updates = append(replacement.Updates, governance.MemberUpdate{
+			Member: config.Member, Update: governance.Update{IdentityKey: protocol.NewSigner(config.Keys.Identity).GetPublicKey()},
+		})
+	}
+	c.submitVotes(3, governance.ActionPropose, replacement, 3, 4, 5)
+	for member := range protocol.MemberIndex(lostCount) {
+		c.startNode(member, c.nodes[member].config)
+	}
+	c.submitVotes(3, governance.ActionPropose, removal, 3, 4, 5)
+	c.nodes[3].waitUntil(t, "the removal", func(status client.StatusReport) bool { return status.Checkpoint.Epoch == 3 })
 }
 
 func TestReturningSignerCatchesUpAfterTheOtherSignersHaveGivenUpTheirRoles(t *testing.T) {
