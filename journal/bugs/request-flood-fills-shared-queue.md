@@ -6,10 +6,10 @@
 
 **Cause.** All peers shared one channel of 512 requests, and the rate limit of each peer applied only after it.
 
-**Fix.** The queue serves its senders in turn. When it is full, a sender below an even share displaces a request of the sender with the most. One peer can still use all 512 entries while nobody else asks.
+**Fix.** The server uses the fair queue of the archive, the backfill and the snapshots: each peer has its own 256 entries, and the one that has lately used the least time is next.
 
-**Rejected.** A rate limit before the channel: a hundred peers within their limits would still fill it.
+**Rejected.** A rate limit before the channel: a hundred peers within their limits would still fill it. A first version had a round-robin queue of its own, which repeated that package.
 
-**Cost.** A mutex instead of a channel; not measured.
+**Cost.** A flooding peer can hold about 1 MiB of requests. The time per request is not measured.
 
-**Test.** `TestFloodOfRequestsNeitherDisplacesNorDelaysThoseOfAnotherPeer`. The old channel has no such interface, so the test was seen to fail with its rule planted: a full queue drops the newest request.
+**Test.** `TestFloodOfRequestsNeitherDisplacesNorDelaysThoseOfAnotherPeer`. It fails if all peers share one queue.

@@ -57,7 +57,7 @@ func (d driver) EnqueuePeerEvent(event consensus.Event) {
 func (d driver) EnqueueLocalEvent(event consensus.Event) { d.run.localEvents.addEvent(event) }
 
 func (d driver) EnqueueRequest(from protocol.MemberIndex, request protocol.Message) {
-	if d.requests.selectQueue(request).addRequest(peerRequest{from, request}) {
+	if !d.requests.selectQueue(request).AddRequest(from, peerRequest{from, request}) {
 		d.CountDrop("request_queue_full")
 	}
 }

@@ -48,7 +48,7 @@ import (
 // request or an own block is dropped and counted.
 const (
 	eventQueueLength       = 256
-	requestQueueLength     = 512
+	requestQueueLength     = 256 // For each peer, whose rate limit admits that many at once.
 	publicationQueueLength = 16
 )
 

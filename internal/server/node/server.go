@@ -7,6 +7,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/catchup"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/fairqueue"
 	"github.com/lindqvist-cooperative/ledger/internal/replica"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
@@ -19,13 +20,13 @@ type peerRequest struct {
 }
 
 // requestQueues keeps the pulls for which a vote may wait apart from reads of history, which take megabytes from disk.
-type requestQueues struct{ live, history *requestQueue }
+type requestQueues struct{ live, history *fairqueue.Queue[peerRequest] }
 
 func newRequestQueues() requestQueues {
-	return requestQueues{newRequestQueue(), newRequestQueue()}
+	return requestQueues{fairqueue.New[peerRequest](requestQueueLength), fairqueue.New[peerRequest](requestQueueLength)}
 }
 
-func (q requestQueues) selectQueue(request protocol.Message) *requestQueue {
+func (q requestQueues) selectQueue(request protocol.Message) *fairqueue.Queue[peerRequest] {
 	if _, isHistory := request.(*catchup.HistoryRequest); isHistory || replica.IsBulk(request) {
 		return q.history
 	}
@@ -77,16 +78,12 @@ func (n *node) runHistoryServer(ctx context.Context) error {
 }
 
 // runServer responds to peers' requests from disk, on its own goroutine so that votes never wait for it.
-func (n *node) runServer(ctx context.Context, requests *requestQueue) error {
+func (n *node) runServer(ctx context.Context, requests *fairqueue.Queue[peerRequest]) error {
 	server := catchup.NewServer(archivedHistory{storedHistory{n.blocks, n.state}, n.archive.Store})
-	for {
-		request, isFound := requests.waitForRequest(ctx)
-		if !isFound {
-			return nil
-		}
+	return requests.ServeRequests(ctx, func(request peerRequest) error {
 		if !n.isPermitted(request) {
 			n.countDrop("removed_member")
-			continue
+			return nil
 		}
 		server.Conditions = n.replica.Load().GetServingConditions()
 		refusedCount := server.RefusedCount
@@ -98,7 +95,8 @@ func (n *node) runServer(ctx context.Context, requests *requestQueue) error {
 		for _, response := range responses {
 			n.sendEnvelope(protocol.NewEnvelope(request.from, response))
 		}
-	}
+		return nil
+	})
 }
 
 // buildResponses sends no history if the first part of the requested range is pruned.
