@@ -34,6 +34,16 @@ type EqualPayment struct {
 	MayBeSeparate bool             `json:"may_be_separate,omitzero" doc:"They also share neither a reference nor a MsgId, so only further equal rows show a repeated file."`
 	FilePositions []uint64         `json:"file_positions,omitzero" nullable:"false" doc:"With may_be_separate: the positions of the latest equal entries from the payment's file, paid or not."`
 	Earlier       []EarlierPayment `json:"earlier,omitzero" nullable:"false" doc:"With has_stated_id: the latest equal payments before this one that also count."`
+	Entries       []EqualEntry     `json:"entries,omitzero" nullable:"false" doc:"With has_stated_id: the latest equal entries of rows that state their ID, paid or not, from any file."`
+}
+
+// EqualEntry is an attempt of an equal row that states its ID.
+type EqualEntry struct {
+	ID          string    `json:"id" format:"uuid"`
+	Position    uint64    `json:"position"`
+	Origin      string    `json:"origin,omitzero" doc:"Equal for the rows of one file. Absent if the row stated none."`
+	PaymentID   string    `json:"payment_id,omitzero" format:"uuid" doc:"The attempt or its retry, if that is paid or reserved."`
+	PaymentTime time.Time `json:"payment_time,omitzero"`
 }
 
 // EarlierPayment is a further equal payment with a stated ID. Its fields are those of EqualPayment.

@@ -65,7 +65,9 @@ func loadHistory(ctx context.Context, reader attemptReader, file *File) (loaded 
 			loaded.payments[index] = loaded.reference.rows[offset]
 		}
 	}
-	loaded.statedOrigin = file.computeStatedOrigin()
+	if loaded.statedOrigin, err = file.computeStatedOrigin(); err != nil {
+		return loaded, err
+	}
 	loaded.findFirstRun(file.network)
 	return loaded, runConcurrently(ctx, lookupConcurrency, len(file.Payments), func(ctx context.Context, index int) error {
 		return restoreMemo(ctx, reader.node, &file.Payments[index], loaded.payments[index].last)

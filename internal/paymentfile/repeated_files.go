@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/paymentcontent"
 )
 
 // The node compares each row by itself. Only the plan has the whole file, so it decides which of the equal payments
@@ -26,9 +28,9 @@ import (
 const maxSearchCount = 5
 
 // computeStatedOrigin returns the DuplicateCheck.Origin of the rows of f that state their ID.
-func (f *File) computeStatedOrigin() string {
+func (f *File) computeStatedOrigin() (_ string, err error) {
 	if !f.hasFingerprints() || len(f.derivedIndexes) == len(f.Payments) || f.isAtRelease040() {
-		return ""
+		return "", nil
 	}
 	formatDigest := func(fields ...string) string {
 		return fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(fields, "\n"))))
@@ -36,11 +38,28 @@ func (f *File) computeStatedOrigin() string {
 	var referenceDigest, idsDigest string
 	if f.hasReference() {
 		referenceDigest = formatDigest(getIDScope(f.network), f.network.Member, foldReference(f.options.Reference))
+	} else if len(f.Payments) > 1 {
+		referenceDigest, err = f.computeContentDigest()
 	}
 	if f.hasReference() || len(f.Payments) > 1 || f.Message != nil { // A MsgId identifies a message as a reference does a file.
 		idsDigest = formatDigest(f.listStatedIDs()...)
 	}
-	return operationbuilder.StatedOriginPrefix + referenceDigest + ":" + idsDigest
+	return operationbuilder.StatedOriginPrefix + referenceDigest + ":" + idsDigest, err
+}
+
+// computeContentDigest covers what makes the rows of f equal to others, in any order. An export has that digest too, so one
+// payment shows that it repeats f, even if the node has refused the other rows, which then have no entry.
+func (f *File) computeContentDigest() (string, error) {
+	var sum uint64
+	err := f.options.runSteps(len(f.Payments), func(first, end int) {
+		for index := first; index < end; index++ {
+			transfer := &f.Payments[index].Transfer
+			content := paymentcontent.Describe([]byte(transfer.CreditAccount), []byte(transfer.Memo))
+			digest := sha256.Sum256(content.Digest.AppendTo([]byte(transfer.Creditor + "\n" + transfer.Amount + "\n" + transfer.Currency + "\n")))
+			sum += binary.BigEndian.Uint64(digest[:])
+		}
+	})
+	return fmt.Sprintf("%s%016x", operationbuilder.ContentDigestPrefix, sum), err
 }
 
 // repeatEvidence accumulates over the searches of one run, so that a file which is paid meanwhile does not pass row by row.
@@ -105,6 +124,12 @@ func (p *Plan) findRepeatedPayments(ctx context.Context, indexes []int) ([]clien
 	}
 	if p.evidence.addPayments(matches, unsentCount) { // The earlier file can have been paid in part.
 		repeated = append(repeated, separable...)
+	} else {
+		overlapping, err := p.findPaymentsOfOverlappingFiles(ctx, separable)
+		if err != nil {
+			return nil, err
+		}
+		repeated = append(repeated, overlapping...)
 	}
 	slices.SortFunc(repeated, func(left, right client.EqualPayment) int { return cmp.Compare(left.Index, right.Index) })
 	return repeated, nil
@@ -241,9 +266,8 @@ func (h *history) indexLastAttempts() map[string]int {
 func (p *Plan) exemptOwnRow(payment *client.EqualPayment, indexesByID map[string]int) bool {
 	check, earlier := p.requests[payment.Index].DuplicateCheck, p.history.payments[payment.Index].all
 	ownIndex, isOwn := indexesByID[payment.ID]
-	// The file can have lost the row of a payment that was no obstacle to the first attempt. A payment that may be separate is
-	// left to repeatsFile, since the command of release 0.4.0 sent that attempt without comparing it.
-	precedesAttempt := !payment.MayBeSeparate && len(earlier) > 0 && hasPassedLedgerCheck(earlier[0]) && !payment.Time.After(earlier[0].Time)
+	// The file can have lost the row of a payment that was no obstacle to the first attempt. The node exempts one that may be separate.
+	precedesAttempt := !payment.MayBeSeparate && len(earlier) > 0 && hasPassedEntry(earlier[0], payment.Position, payment.Entries)
 	switch {
 	case payment.HasStatedID && (isOwn || precedesAttempt), isOwn && check.AllowsEqualPayments:
 		p.exemptPayment(payment)
@@ -270,6 +294,13 @@ func (p *Plan) findHiddenPayment(own *client.EqualPayment, indexesByID map[strin
 		}
 	}
 	return hidden
+}
+
+// hasPassedEntry reports whether the unpaid attempt has passed the checks for equal payments after the entry at position. entries are
+// those of its row. The entries of one slot have one time, and the command of release 0.4.0 states no origin and compares no stated IDs.
+func hasPassedEntry(attempt *client.Operation, position uint64, entries []client.EqualEntry) bool {
+	return hasPassedLedgerCheck(attempt) && attempt.Position != nil && position < *attempt.Position &&
+		!slices.ContainsFunc(entries, func(entry client.EqualEntry) bool { return entry.ID == attempt.ID && entry.Origin == "" })
 }
 
 // hasPassedLedgerCheck reports whether the outcome of the unpaid attempt follows execution's check for equal payments.

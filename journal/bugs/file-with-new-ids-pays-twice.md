@@ -25,6 +25,6 @@ Reading it again showed two more double payments. A first export with one paid r
 before its first attempt, so that a file may lose its paid rows, which let `--retry-rejected` pay what execution had rejected with `AM05`. That now needs a failure that follows execution's check.
 
 **Cost.** A second search per stated row, and a third with a `MsgId`; not measured. Equal rows of two files that are in transit at once get `AM05` or 409, unless both files have one row and no reference.
-Three existing tests sent equal payments under one `MsgId` or reference, and now use distinct ones. The command of 0.4.0 states no origin, so its files are still not compared with each other.
+Three existing tests sent equal payments under one `MsgId` or reference, and now use distinct ones. The command of 0.4.0 states no origin, which took [another fix](release-4-command-pays-export.md).
 
 **Tests.** `TestFileWithNewIDsIsRefusedIfItRepeatsRowsOrAReference`, `TestMessageWithNewUETRsIsRefusedUnderItsMessageID`, `TestExportIsNotPaidWhileTheFirstOneIsPending`, `TestExportOfAPartlyPaidFileIsRefused`, `TestExportIsNotPaidIfTheFirstOneBecomesFinalAfterItsCheck`. `TestFileWithIDsMayGainAnEqualRow` and `TestRowWithAnIDIsRetriedAfterItsEqualRowWasDeleted` guard the other direction.

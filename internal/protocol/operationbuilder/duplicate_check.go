@@ -6,9 +6,12 @@ import "time"
 const maxOriginBytes = 64
 
 // StatedOriginPrefix starts the DuplicateCheck.Origin of a row that states its own ID. It is followed by a digest of the
-// file's reference, a colon, and a digest of the file's IDs. The first is empty without a reference, and the second
-// too if the file has one row. A node of release 0.4.0 takes it for the origin of a derived ID, which only refuses more.
+// file's reference, a colon, and a digest of the file's IDs. A file of one row without a reference
+// has neither, and as a message only the second. A node of release 0.4.0 takes it for the origin of a derived ID, which only refuses more.
 const StatedOriginPrefix = "stated-ids:"
+
+// ContentDigestPrefix starts a digest of the file's rows, which replaces that of an absent reference.
+const ContentDigestPrefix = "="
 
 // DuplicateCheck asks the member's node to refuse a transfer that equals a recent payment of another origin.
 type DuplicateCheck struct {

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/http"
@@ -140,10 +141,24 @@ func (s *submissionService) describeEqualPayment(payment *duplicatecheck.Payment
 			ID: earlier.Operation.ID.String(), Position: earlier.Position, Time: s.Network.GetSlotTime(earlier.Slot), MayBeSeparate: earlier.MayBeSeparate,
 		})
 	}
+	for _, entry := range payment.Entries {
+		description.Entries = append(description.Entries, s.describeEqualEntry(entry))
+	}
 	if payment.IsReserved {
 		description.Status = client.StatusReserved
 	} else if payment.IsUnpaid {
 		description.Status = client.StatusRejected
+	}
+	return description
+}
+
+func (s *submissionService) describeEqualEntry(entry duplicatecheck.EqualEntry) client.EqualEntry {
+	description := client.EqualEntry{ID: entry.ID.String(), Position: entry.Position}
+	if entry.Origin != (protocol.Origin{}) {
+		description.Origin = hex.EncodeToString(entry.Origin[:])
+	}
+	if entry.Payment != nil {
+		description.PaymentID, description.PaymentTime = entry.Payment.Operation.ID.String(), s.Network.GetSlotTime(entry.Payment.Slot)
 	}
 	return description
 }
@@ -185,16 +200,21 @@ func (s *submissionService) findEqualPayments(writer http.ResponseWriter, reques
 	request.Body = body
 	builder, payments, index := transferBuilder{service: s}, []client.EqualPayment{}, 0
 	var firstErr error
+	comparison := newStatedRowComparison(request)
 	err := decodeBulk(writer, request, "transfers", func(transfer *client.TransferRequest, err error) {
+		paymentCount := len(payments)
 		if firstErr = cmp.Or(firstErr, err); firstErr == nil {
 			payments, firstErr = builder.appendEqualPayment(payments, index, *transfer)
+		}
+		if firstErr == nil && len(payments) == paymentCount {
+			firstErr = comparison.addRow(&builder, index, *transfer)
 		}
 		index++
 	})
 	if err = cmp.Or(err, firstErr); err != nil {
 		return err
 	}
-	return writeJSON(writer, http.StatusOK, &client.EqualPaymentList{EqualPayments: payments})
+	return writeJSON(writer, http.StatusOK, &client.EqualPaymentList{EqualPayments: comparison.mergePayments(payments, index)})
 }
 
 // FindEqualPayments is that of client.Client.

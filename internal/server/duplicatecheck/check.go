@@ -37,10 +37,21 @@ type Payment struct {
 	FilePositions []uint64
 	// Earlier has the latest equal payments that precede this one and count too, if HasStatedID is set.
 	Earlier []*Payment
+	// Entries has the latest equal entries with a stated ID that count, if HasStatedID is set.
+	Entries []EqualEntry
 	// IsUnpaid marks an attempt under another stated ID that refuses nothing, but can show that a file is repeated.
 	IsUnpaid bool
 	// exemptRetryIDs has the retry IDs of the later attempts that passed this payment, if it may be separate.
 	exemptRetryIDs map[protocol.OperationID]bool
+}
+
+// EqualEntry is an attempt of an equal row that states its ID.
+type EqualEntry struct {
+	ID       protocol.OperationID
+	Position uint64
+	Origin   protocol.Origin
+	// Payment is the attempt or its retry, or nil if all of them are unpaid.
+	Payment *Payment
 }
 
 // Check checks the operations of one request against one checkpoint. It is not safe for concurrent use.

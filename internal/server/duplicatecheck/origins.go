@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/memo"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
 )
 
@@ -13,7 +14,7 @@ const (
 	// derivedOriginBit is set in the first byte exactly if the ID was derived from a reference.
 	derivedOriginBit = protocol.DerivedOriginBit
 	// Otherwise referenceOriginBit is set if the first referenceHashSizeBytes bytes identify the reference of a file
-	// with stated IDs. The remaining bytes identify its IDs.
+	// with stated IDs, or its content if it has none. The remaining bytes identify its IDs.
 	referenceOriginBit     = 2
 	referenceHashSizeBytes = 3
 )
@@ -40,7 +41,7 @@ func hashOrigin(name string) (origin protocol.Origin) {
 
 // parseOrigin returns the origin with name, and whether it is that of a file with stated IDs. The only row of a
 // CSV file without a reference has the zero Origin, so that execution lets equal ones pay at the same time.
-func parseOrigin(name string) (origin protocol.Origin, isStatedFile bool) {
+func parseOrigin(name string, fingerprinter *memo.Fingerprinter) (origin protocol.Origin, isStatedFile bool) {
 	digests, isStatedFile := strings.CutPrefix(name, operationbuilder.StatedOriginPrefix)
 	if !isStatedFile {
 		return hashOrigin(name), false
@@ -48,6 +49,10 @@ func parseOrigin(name string) (origin protocol.Origin, isStatedFile bool) {
 	reference, ids, _ := strings.Cut(digests, ":")
 	origin = hashOrigin(ids)
 	origin[0] &^= derivedOriginBit | referenceOriginBit
+	if strings.HasPrefix(reference, operationbuilder.ContentDigestPrefix) { // No other member may confirm a guess of the memos.
+		digest := fingerprinter.ComputeDigest([]byte(reference))
+		reference = string(digest[:])
+	}
 	if reference != "" {
 		referenceHash := hashOrigin(reference)
 		copy(origin[:referenceHashSizeBytes], referenceHash[:])

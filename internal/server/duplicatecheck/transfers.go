@@ -6,6 +6,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
@@ -28,7 +29,7 @@ const (
 // maxSeparatePaymentCount bounds the separate payments that a search passes for one with the reference of the transfer.
 const maxSeparatePaymentCount = 256
 
-// maxFilePositionCount bounds the entries that listFilePositions and listEarlierPayments examine.
+// maxFilePositionCount bounds the entries that listFilePositions, listEarlierPayments and listEqualEntries examine.
 const maxFilePositionCount = 32
 
 // ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent.
@@ -62,9 +63,8 @@ func (q *query) getWindow() time.Duration {
 // It sets the fingerprint of transfer. That has a CheckedSlot of 0 unless the transfer passes.
 func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbuilder.DuplicateCheck) (*Payment, error) {
 	isReleasedCommand := options.Origin == ReleasedCommandOrigin
-	origin, isStatedFile := parseOrigin(options.Origin)
 	if !c.head.Configuration.IsVersion4() {
-		if isDerivedOrigin(origin) && !isReleasedCommand {
+		if options.Origin != "" && !strings.HasPrefix(options.Origin, operationbuilder.StatedOriginPrefix) && !isReleasedCommand {
 			return nil, errNeedsVersion4
 		}
 		return nil, nil
@@ -72,6 +72,7 @@ func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbui
 	if err := c.loadMemoKeys(); err != nil {
 		return nil, err
 	}
+	origin, isStatedFile := parseOrigin(options.Origin, c.fingerprinter)
 	q := query{content: paymentcontent.Describe(transfer.CreditAccount, transfer.Memo), origin: origin, sincePosition: math.MaxUint64}
 	q.isReleasedCommand, q.isStatedFile, q.allowsEqual = isReleasedCommand, isStatedFile, options.AllowsEqualPayments
 	q.sinceTime, q.allowsEqualBefore = options.SinceTime.UTC(), options.AllowsEqualBefore.UTC()
@@ -186,7 +187,33 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 	if payment != nil && !payment.IsUnpaid && err == nil {
 		payment.Earlier, err = s.listEarlierPayments(payment)
 	}
+	if payment != nil && err == nil {
+		payment.Entries, err = s.listEqualEntries()
+	}
 	return payment, err
+}
+
+// listEqualEntries returns Payment.Entries. The latest payment of a row can hide that of a repeated file.
+func (s *transferSearch) listEqualEntries() (entries []EqualEntry, _ error) {
+	examinedCount := 0
+	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys("")...) {
+		if examinedCount++; err != nil || examinedCount > maxFilePositionCount {
+			return entries, err
+		}
+		earlier := s.getOwnTransfer(entry.Operation)
+		if earlier == nil || !s.isMatch(entry, earlier, "") {
+			continue
+		}
+		payment, err := s.followRetries(entry)
+		if err != nil {
+			return nil, err
+		}
+		if last := cmp.Or(payment, &Payment{Entry: entry}); !s.isExempt(last.Slot) && s.isRecent(last) {
+			fingerprint, _ := earlier.GetFingerprint()
+			entries = append(entries, EqualEntry{ID: earlier.ID, Position: entry.Position, Origin: fingerprint.Origin, Payment: payment})
+		}
+	}
+	return entries, nil
 }
 
 // listEarlierPayments returns Payment.Earlier. The plan exempts a row of its own file by its time, which covers those too.

@@ -163,14 +163,18 @@ func TestCumulativeExportIsRefusedAfterARetryOrEqualRows(t *testing.T) {
 
 func TestOwnEqualRowDoesNotHideARowWhoseIDIsReplaced(t *testing.T) {
 	t.Parallel()
+	const addedRow = transferID + ",usd,member-001,usd,2,USD,\n"
 	for name, test := range map[string]struct {
 		flags         string
 		replacedCount int
+		addedRow      string
 		isRefused     bool
 	}{
-		"one under the reference": {" --reference January", 1, true},
-		"two without a reference": {"", 2, true},
-		"one without a reference": {"", 1, false},
+		"one under the reference": {" --reference January", 1, "", true},
+		"two without a reference": {"", 2, "", true},
+		"one without a reference": {"", 1, "", true},
+		"two beside a new row":    {"", 2, addedRow, true},
+		"one beside a new row":    {"", 1, addedRow, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -180,6 +184,7 @@ func TestOwnEqualRowDoesNotHideARowWhoseIDIsReplaced(t *testing.T) {
 				return "transfer --file " + writeFile(t, "export.csv", []byte(strings.Join(lines, ""))) + test.flags
 			}
 			expectOutput(t, formatCommand(), "final")
+			lines = append(lines, test.addedRow)
 			if copy(lines, newLines[:1+test.replacedCount]); test.isRefused {
 				expectError(t, formatCommand(), "it equals payment")
 			} else {

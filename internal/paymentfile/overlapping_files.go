@@ -1,0 +1,107 @@
+package paymentfile
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/operationbuilder"
+)
+
+// The search for the rows to send shows only the latest payment of each. A payment that it leaves as a separate one can still belong to
+// a file that shares further rows with this one: rows that have been sent, or that equal a later payment too.
+
+// NewComparisonOrigin returns a DuplicateCheck.Origin with which a search compares a row with every other that states its ID.
+func NewComparisonOrigin() string {
+	return operationbuilder.StatedOriginPrefix + ":" + uuid.NewString()
+}
+
+// findPaymentsOfOverlappingFiles returns, for each row of separable that has one, an equal payment of a file that this one repeats.
+func (p *Plan) findPaymentsOfOverlappingFiles(ctx context.Context, separable []client.EqualPayment) (repeated []client.EqualPayment, _ error) {
+	if len(separable) == 0 || p.file.options.AllowsEqualPayments {
+		return nil, nil
+	}
+	entriesByRow, err := p.findEntriesOfAllRows(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isOwn := map[string]bool{}
+	for index := range p.Results {
+		isOwn[p.requests[index].ID] = p.requests[index].ID != ""
+		for _, attempt := range p.history.payments[index].all {
+			isOwn[attempt.ID] = true
+		}
+	}
+	isForeign := func(entry client.EqualEntry) bool { return !isOwn[entry.ID] && !isOwn[entry.PaymentID] }
+	isRepeatedOrigin := findRepeatedOrigins(entriesByRow, isForeign)
+	for _, payment := range separable {
+		entries, attempts := entriesByRow[payment.Index], p.history.payments[payment.Index].all
+		if offset := slices.IndexFunc(entries, func(entry client.EqualEntry) bool {
+			isPassed := len(attempts) > 0 && entry.PaymentID == entry.ID && hasPassedEntry(attempts[0], entry.Position, entries)
+			return entry.PaymentID != "" && isForeign(entry) && isRepeatedOrigin[entry.Origin] && !isPassed
+		}); offset >= 0 {
+			entry := entries[offset]
+			repeated = append(repeated, client.EqualPayment{Index: payment.Index, ID: entry.PaymentID, Position: entry.Position, Time: entry.PaymentTime})
+		}
+	}
+	return repeated, nil
+}
+
+// findEntriesOfAllRows returns the equal entries of each row that states its ID, whatever its status. The result is parallel to p.Results.
+func (p *Plan) findEntriesOfAllRows(ctx context.Context) ([][]client.EqualEntry, error) {
+	search, origin := *p, NewComparisonOrigin()
+	search.requests = make([]client.TransferRequest, len(p.requests))
+	var indexes []int
+	for index := range p.Results {
+		if payment := &p.file.Payments[index]; payment.Transfer.ID != "" && payment.SkipDetail == "" {
+			request := payment.Transfer
+			request.ID, request.ExpiresAt, request.DuplicateCheck = "", time.Time{}, p.history.newDuplicateCheck(p.file, index)
+			request.DuplicateCheck.Origin = origin
+			search.requests[index], indexes = request, append(indexes, index)
+		}
+	}
+	payments, err := search.findEqualPayments(ctx, indexes)
+	entriesByRow := make([][]client.EqualEntry, len(p.Results))
+	for _, payment := range payments {
+		entriesByRow[payment.Index] = payment.Entries
+	}
+	return entriesByRow, err
+}
+
+// findRepeatedOrigins applies repeatsFile to the entries of each origin for which isForeign holds. One entry shows no file, however many rows equal it.
+func findRepeatedOrigins(entriesByRow [][]client.EqualEntry, isForeign func(client.EqualEntry) bool) map[string]bool {
+	matchesByOrigin := map[string]map[int]client.EqualPayment{}
+	for index, entries := range entriesByRow {
+		for _, entry := range entries {
+			if !isForeign(entry) {
+				continue
+			} else if matchesByOrigin[entry.Origin] == nil {
+				matchesByOrigin[entry.Origin] = map[int]client.EqualPayment{}
+			}
+			positions := append(matchesByOrigin[entry.Origin][index].FilePositions, entry.Position)
+			matchesByOrigin[entry.Origin][index] = client.EqualPayment{Position: entry.Position, FilePositions: positions}
+		}
+	}
+	isRepeated := map[string]bool{}
+	for origin, matchesByRow := range matchesByOrigin {
+		matches := slices.Collect(maps.Values(matchesByRow))
+		hasSeveralEntries := slices.ContainsFunc(matches, func(match client.EqualPayment) bool {
+			return len(match.FilePositions) > 1 || match.Position != matches[0].Position
+		})
+		isRepeated[origin] = hasSeveralEntries && repeatsFile(matches, len(entriesByRow))
+	}
+	return isRepeated
+}
+
+// SelectRepeatedPayments is the decision of a plan for a command that makes none. matches are the results of a search with
+// NewComparisonOrigin for rowCount rows. It returns those payments that the rows would repeat.
+func SelectRepeatedPayments(matches []client.EqualPayment, rowCount int) []client.EqualPayment {
+	isRepeated := repeatsFile(matches, rowCount)
+	return slices.DeleteFunc(slices.Clone(matches), func(match client.EqualPayment) bool {
+		return isUnpaidStatus(match.Status) || (match.MayBeSeparate && !isRepeated)
+	})
+}

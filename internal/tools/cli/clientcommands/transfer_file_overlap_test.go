@@ -1,0 +1,147 @@
+package clientcommands_test
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
+)
+
+func TestLaterEqualPaymentDoesNotHideARepeatedFile(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		first, second, export string
+		isRefused             bool
+	}{
+		"a hidden payment":        {"1 2 3", "10 2", "1 2 3 4 5 6 7", true},
+		"a hidden unpaid attempt": {"1 1500000 3", "10 1500000", "1 1500000 3 4 5 6 7", true},
+		"scattered equal rows":    {"1 2 3", "10 1", "1 3 4 5 6 7", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			startLedger(t, 1).StartFinalizingWithHeartbeat()
+			runFile(t, newExportCommand(t, test.first))
+			expectOutput(t, "account issue usd --amount 900000 --currency USD", "Status: final")
+			require.Equal(t, "final final", formatStatuses(runFile(t, newExportCommand(t, test.second))))
+			if send := newExportCommand(t, test.export); test.isRefused {
+				expectError(t, send, "it equals payment")
+			} else {
+				expectOutput(t, send, "final")
+			}
+		})
+	}
+}
+
+// runAtBothNodes sends two exports of rows through the two nodes of a member, and executes them in one slot. The first
+// row lacks the funds that the last one provides. It returns the command of the export that executes first.
+func runAtBothNodes(t *testing.T, middleRows, flags string) string {
+	ledger := connectLedger(t, apitest.NewLedgerWithSecondary(t))
+	rows := "payroll,member-001,usd,5,USD,\n" + middleRows + "usd,member-000,payroll,20,USD,\n"
+	expectOutput(t, "account open payroll --currency USD --no-wait", "Status: pending")
+	ledger.CommitDelayedBatches(ledger.DelayBatches(1))
+	var lines [2]string
+	var batches []*protocol.Batch
+	for index, node := range ledger.Nodes {
+		// A further row keeps the two files from having the same content.
+		content := addIDs(payrollHeader + rows + strings.Repeat("usd,member-002,usd,7,USD,\n", index))
+		lines[index] = "transfer --file " + writeFile(t, "export.csv", []byte(content)) + flags
+		batches = append(batches, ledger.DelayBatches(len(runFile(t, lines[index]+" --no-wait --api-url "+node.URL)))...)
+	}
+	ledger.CommitDelayedBatches(batches)
+	ledger.StartFinalizingWithHeartbeat()
+	first, second := runFile(t, lines[0]), runFile(t, lines[1])
+	require.Equal(t, []any{"AM04", client.StatusFinal, first[0].Time}, []any{first[0].Reason, second[0].Status, second[0].Time})
+	return lines[0]
+}
+
+func TestRetryDoesNotPassALaterPaymentInTheSlotOfItsAttempt(t *testing.T) {
+	t.Parallel()
+	expectError(t, runAtBothNodes(t, "", " --reference January")+" --retry-rejected", "row 2: it equals payment")
+}
+
+func TestRetryDoesNotPayTheOneRowThatAConcurrentExportPaid(t *testing.T) {
+	t.Parallel()
+	expectError(t, runAtBothNodes(t, "usd,member-001,usd,1,USD,\n", "")+" --retry-rejected", "row 2: it equals payment")
+}
+
+func TestRetryPassesASeparatePaymentThatEqualsOnlyItsRow(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	send := newExportCommand(t, "600000 600000 1")
+	require.Equal(t, "final rejected/AM04 final", formatStatuses(runFile(t, send)))
+	expectOutput(t, "account issue usd --amount 900000 --currency USD", "Status: final")
+	expectOutput(t, newExportCommand(t, "10 600000 11"), "final")
+	require.Equal(t, "final final final", formatStatuses(runFile(t, send+" --retry-rejected")))
+}
+
+func TestExportIsRefusedIfATokenLimitLetOnlyOneRowPay(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	output := expectOutput(t, "token create clerk --scopes submit,read --per-payment USD=100")
+	token := " --token-file " + writeFile(t, "clerk", regexp.MustCompile(`Token: +(\S+)`).FindSubmatch([]byte(output))[1])
+	send := newExportCommand(t, "50 200 300")
+	require.Equal(t, "final refused/AM02 refused/AM02", formatStatuses(runFile(t, send+token)))
+	for _, amounts := range []string{"50 200 300", "300 200 50"} {
+		expectError(t, newExportCommand(t, amounts), "it equals payment")
+	}
+	require.Equal(t, "final final final", formatStatuses(runFile(t, send)))
+}
+
+func TestCommandOfRelease040DoesNotPayAnExport(t *testing.T) {
+	runOnReleases(t, []string{"0.4.0"}, func(t *testing.T, _ string, released releasedCommand) {
+		startLedger(t, 1).StartFinalizingWithHeartbeat()
+		requireOutput := func(line, expected string) {
+			output, _ := released.runLine(t, line) // A rejection fails the command.
+			require.Contains(t, output, expected)
+		}
+		requireOutput(newExportCommand(t, "1 2 3"), "Payments: 3 final")
+		requireOutput(newExportCommand(t, "1 2 3"), "nothing was sent")
+		requireOutput(newExportCommand(t, "1 10"), "Payments: 2 final")
+		requireOutput(newExportCommand(t, "1 2 3")+" --allow-equal-payments", "Payments: 3 final")
+
+		equalRows := newExportCommand(t, "400000 400000 400000 400000")
+		requireOutput(equalRows, "Payments: 2 final, 2 rejected")
+		expectOutput(t, "account issue usd --amount 900000 --currency USD", "Status: final")
+		requireOutput(equalRows+" --retry-rejected", "Payments: 4 final")
+	})
+}
+
+func TestRequestOfRelease040IsComparedWithOtherStatedIDs(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	paid := runFile(t, newExportCommand(t, "1 2"))
+	findPayments := func(earlierID string, amounts ...string) []client.EqualPayment {
+		var rows []client.TransferRequest
+		for _, amount := range amounts {
+			rows = append(rows, client.TransferRequest{
+				DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: amount, Currency: "USD", DuplicateCheck: &client.DuplicateCheck{EarlierID: earlierID},
+			})
+		}
+		payments, err := ledger.Nodes[0].Client.FindEqualPayments(t.Context(), rows)
+		require.NoError(t, err)
+		return payments
+	}
+	require.Len(t, findPayments("", "1", "2"), 2)
+	require.Empty(t, findPayments("", "1", "10"), "one equal payment is separate")
+	require.Empty(t, findPayments(paid[0].ID, "1", "1"), "the payment is a row of the same file")
+}
+
+func TestRetryOfAnUncheckedExportIsRefusedUnderTheReferenceOfThePaidFile(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	expectOutput(t, newExportCommand(t, "600000")+" --reference January", "final")
+	unchecked := client.TransferRequest{ // The command of release 0.4.0 states no origin.
+		ID: transferID, DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: "600000", Currency: "USD", DuplicateCheck: &client.DuplicateCheck{},
+	}
+	attempt, err := ledger.Nodes[0].Client.SubmitTransfer(t.Context(), unchecked, client.Options{Wait: true})
+	require.NoError(t, err)
+	require.Equal(t, "AM04", attempt.Reason)
+	expectError(t, newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,600000,USD,\n")+" --retry-rejected", "it equals payment")
+}
