@@ -471,7 +471,14 @@ class Checker:
             if is_paid and len(serials) == 1 and (serial := next(iter(serials))) and "limits" in tokens[serial]["body"] and entry["type"] in ("transfer", "exchange", "return"):
                 spent_cents[serial] += parse_cents(entry["amount"]) * (self.model.decisions.get(entry["position"], {"type": "acceptance"})["type"] == "acceptance")
                 self.check("H5 H6", "payment-is-within-its-token-limit", parse_cents(entry["amount"]) <= parse_cents(TOKEN_PAYMENT_LIMIT), entry["id"])
-            if (entry["status"], entry.get("reason")) == ("rejected", "DS02") and not entry["is_cancellation"] and not entry["is_cut_off"] and entry["type"] != "acceptance" and serials and not self.model.suspensions[entry.get("creditor", key[0])] and parse_time(entry["expires_at"]) > self.model.max_version_3_expiry * (entry["type"] == "exchange"):
+            # From version 5 on, a fence or cutoff of a reserved transfer's debtor also rejects its acceptance.
+            if entry["type"] == "acceptance" and self.model.get_epoch(entry["position"]).version >= 5:
+                original = self.model.entries[entry["original_position"]]
+                if self.model.is_cut_off_between(original, entry["position"]):
+                    continue
+                if self.model.get_epoch(original["position"]).version >= 5:
+                    counter_serials = {cause.record["token"] for cause in original.get("causes", [])}
+            if (entry["status"], entry.get("reason")) == ("rejected", "DS02") and not entry["is_cancellation"] and not entry["is_cut_off"] and serials and not self.model.suspensions[entry.get("creditor", key[0])] and parse_time(entry["expires_at"]) > self.model.max_version_3_expiry * (entry["type"] == "exchange"):
                 holds = any(serial and valid_times[serial] < unix_s + 1 for serial in serials | counter_serials)
                 self.check("H24 D5", "fence-ends-only-revoked-tokens", holds, *([] if holds else [self.describe_life_cycle(key)]))
         for serial, cents in spent_cents.items():
