@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -44,12 +45,16 @@ func startCluster(t *testing.T, layout devnet.Layout) *cluster {
 	return c
 }
 
+// statusRequestPattern matches the log records of waitForStatus, which would displace all others from the report of a failure.
+var statusRequestPattern = regexp.MustCompile(`(?m)^.*msg="request received".* path=/v1/status .*\n`)
+
 func connectCluster(t *testing.T, network *devnet.Devnet) *cluster {
 	c := &cluster{Devnet: network}
 	t.Cleanup(func() {
 		for index := 0; t.Failed() && index < len(c.Nodes); index++ {
 			log, _ := os.ReadFile(c.Nodes[index].LogFile)
-			t.Logf("log of %s:\n%s", c.Nodes[index].Member, log[max(0, len(log)-2000):])
+			log = statusRequestPattern.ReplaceAll(log, nil)
+			t.Logf("log of %s:\n%s", c.Nodes[index].Member, log[max(0, len(log)-4000):])
 		}
 		requireNoError(t, c.Stop())
 	})
@@ -110,10 +115,17 @@ func (c *cluster) getPath(index int, name string) string {
 // waitForStatus returns the first status of a node that satisfies condition.
 func (c *cluster) waitForStatus(t *testing.T, index int, condition func(client.StatusReport) bool) (status client.StatusReport) {
 	t.Helper()
+	var err error
+	isMet := false
+	defer func() {
+		if !isMet {
+			t.Logf("last status %+v, error %v", status, err)
+		}
+	}()
 	devnettest.WaitUntil(t, "the status of "+c.Nodes[index].Member, func() bool {
-		var err error
 		status, err = c.singleAttemptClients[index].GetStatus(t.Context())
-		return err == nil && condition(status)
+		isMet = err == nil && condition(status)
+		return isMet
 	})
 	return status
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -143,8 +144,11 @@ func TestErasedSignerThatTheQuorumNeedsResumesAfterOverride(t *testing.T) {
 	requireNoError(t, os.RemoveAll(c.Nodes[2].DataDirectory))
 	c.startNodes(t, 2)
 	status := c.waitForStatus(t, 2, func(status client.StatusReport) bool {
-		return status.State == client.NodeStalled && status.Checkpoint.LedgerSize == 1
+		return strings.Contains(status.Reason, "too few signers confirm") && status.Checkpoint.LedgerSize == 1
 	})
+	if status.State != client.NodeSyncing { // Two of four signers cannot confirm that the checkpoint is the last one.
+		t.Fatalf("state %s, expected %s", status.State, client.NodeSyncing)
+	}
 	devnettest.RequireText(t, status.Reason, "this signer does not vote", "vote log")
 	c.requireStall(t, 0, newTransfer(1))
 
