@@ -110,17 +110,36 @@ func TestNodeWarnsOfAGapUntilItHasBackfilledItsCreditsAndMemos(t *testing.T) {
 	runOnVersions3And4(t, checkGapWarningAndBackfill)
 }
 
+// moveSignerArchives restarts all signers at once, after replacing target with source in their data directories.
+func (c *cluster) moveSignerArchives(t *testing.T, source, target string) {
+	signers := make([]int, signerCount)
+	for index := range signers {
+		signers[index] = index
+	}
+	c.killNodes(t, signers...)
+	for _, index := range signers {
+		requireNoError(t, os.RemoveAll(c.getPath(index, target)))
+		requireNoError(t, os.Rename(c.getPath(index, source), c.getPath(index, target)))
+	}
+	c.startNodes(t, signers...)
+}
+
 func checkGapWarningAndBackfill(t *testing.T, version uint32) {
 	c := startClusterWithPruningSigners(t, version)
 	credits := c.payStoppedCreditor(t)
 	requireNoError(t, os.RemoveAll(c.Nodes[creditorIndex].DataDirectory))
 	c.killNodes(t, holderIndex)
+	if version != protocol.Version3 { // The signers' archives, or the debtor's history, could fill the gap before the node is ready.
+		c.moveSignerArchives(t, "archive", "archive.hidden")
+		c.killNodes(t, 0)
+	}
 	c.startNodes(t, creditorIndex)
 	status := c.waitForStatus(t, creditorIndex, isReady)
-	c.startNodes(t, holderIndex)
-	if version == protocol.Version3 { // On version 4, the signers' archives can fill the gap before the node is ready.
-		devnettest.RequireText(t, strings.Join(status.Warnings, "\n"), "has a gap of 21 ledger entries")
+	devnettest.RequireText(t, strings.Join(status.Warnings, "\n"), "has a gap of 21 ledger entries")
+	if version != protocol.Version3 {
+		c.moveSignerArchives(t, "archive.hidden", "archive")
 	}
+	c.startNodes(t, holderIndex)
 	c.waitForStatus(t, creditorIndex, func(status client.StatusReport) bool { return len(status.History.MemberGaps)+len(status.Warnings) == 0 })
 	c.requireCredits(t, credits)
 	c.killNodes(t, holderIndex, creditorIndex)
