@@ -109,6 +109,9 @@ type Client struct {
 	ownNodeFailedAt  atomic.Pointer[time.Time] // Nil after a successful probe.
 	ownNodeCurrentAt atomic.Pointer[time.Time] // The time of the latest successful probe.
 
+	configuredClient  *http.Client              // httpClient without withFrequentPings.
+	largeBodyFailedAt atomic.Pointer[time.Time] // Nil until a large body has lost its connection.
+
 	trustsFailoverNodes bool
 	root                trustRoot
 	ledgerSize          ledgerSizeTracker
@@ -141,6 +144,7 @@ func New(config Config) (*Client, error) {
 	if client.httpClient == nil {
 		client.httpClient = NewHTTPClient(nil)
 	}
+	client.configuredClient = client.httpClient
 	client.probeClient, _ = cloneHTTPClient(client.httpClient)
 	if client.ownNodes != nil {
 		client.httpClient = withFrequentPings(client.httpClient)
@@ -368,12 +372,9 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 	if request.protobuf != nil {
 		httpRequest.Header.Set("Accept", protobuf.MediaType+", */*")
 	}
-	httpClient := c.httpClient
-	if request.path == "/readyz" {
-		httpClient = c.probeClient
-	}
-	response, err := httpClient.Do(httpRequest)
+	response, err := c.selectHTTPClient(request).Do(httpRequest)
 	if err != nil {
+		c.recordTransportError(request, err)
 		if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {
 			urlErr.URL, _, _ = strings.Cut(urlErr.URL, "?") // The query of a look-up has up to 6 KB of IDs.
 		}

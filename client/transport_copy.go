@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -12,6 +13,32 @@ const (
 	ownNodesPingInterval = 2 * time.Second
 	ownNodesPingTimeout  = 4 * time.Second
 )
+
+// Behind a proxy that buffers a body and sends no frame, a ping waits for that body on a slow link. So after a body of
+// minLargeBodyBytes has lost its connection, such bodies use the configured transport for largeBodyFallbackDuration.
+const (
+	minLargeBodyBytes         = 64 << 10
+	largeBodyFallbackDuration = 10 * time.Minute
+)
+
+// selectHTTPClient returns the HTTP client for request.
+func (c *Client) selectHTTPClient(request request) *http.Client {
+	if request.path == "/readyz" {
+		return c.probeClient
+	}
+	if failedAt := c.largeBodyFailedAt.Load(); len(request.body) >= minLargeBodyBytes && failedAt != nil && time.Since(*failedAt) < largeBodyFallbackDuration {
+		return c.configuredClient
+	}
+	return c.httpClient
+}
+
+// recordTransportError takes the error with which the HTTP client of request has returned no response.
+func (c *Client) recordTransportError(request request, err error) {
+	// net/http does not export the error of a ping without an acknowledgment.
+	if len(request.body) >= minLargeBodyBytes && strings.Contains(err.Error(), "client connection lost") {
+		c.largeBodyFailedAt.Store(new(time.Now()))
+	}
+}
 
 // cloneHTTPClient returns a copy of httpClient that shares no connection with it, and the copy's transport.
 // It returns httpClient and nil if that has another RoundTripper than an *http.Transport.

@@ -19,7 +19,9 @@ var mockOpenSSH = map[string]string{
 	"ssh-agent":  `exec "$TEST_PYTHON" -c 'import socket, sys, time; socket.socket(socket.AF_UNIX).bind(sys.argv[1]); time.sleep(600)' "$3"`,
 	"sleep":      "exec /bin/sleep 0.01",
 	"ssh-add": `case $1 in
-		-s) [ ! -e outage-at-login ] || touch outage; [ ! -e outage ] && [ ! -e wrong-pin ] ;;
+		-l) [ ! -e agent-exited ] || exit 2; [ ! -e slow-agent ] || { echo >>slow-agent; [ $(wc -l <slow-agent) -lt 3 ] || rm slow-agent; exit 2; } ;;
+		-s) [ ! -e outage-at-login ] || touch outage; [ ! -e exit-at-login ] || touch agent-exited
+			[ ! -e outage ] && [ ! -e wrong-pin ] && [ ! -e agent-exited ] && [ ! -e slow-agent ] ;;
 		-T) read -r key; echo >>checks; [ "$key" = "ssh-ed25519 current" ] && [ ! -e outage ] ;;
 		esac`,
 }
@@ -63,7 +65,7 @@ func TestSignerServiceRunsWhileAnyKeySigns(t *testing.T) {
 }
 
 func TestSignerServiceStaysStoppedOnlyIfAPresentModuleRefusesItsLogin(t *testing.T) {
-	for faultFileName, expected := range map[string]int{"wrong-pin": 78, "outage-at-login": 1} {
+	for faultFileName, expected := range map[string]int{"wrong-pin": 78, "outage-at-login": 1, "exit-at-login": 1} {
 		_, exitStatus := startMockedSignerService(t, faultFileName)
 		select {
 		case actual := <-exitStatus:
@@ -72,4 +74,15 @@ func TestSignerServiceStaysStoppedOnlyIfAPresentModuleRefusesItsLogin(t *testing
 			t.Fatalf("the service still runs after %s", faultFileName)
 		}
 	}
+}
+
+func TestSignerServiceLogsInOnlyOnceItsAgentListens(t *testing.T) {
+	directory, exitStatus := startMockedSignerService(t, "slow-agent")
+	devnettest.WaitUntil(t, "a check of the keys", func() bool {
+		_, err := os.Stat(filepath.Join(directory, "checks"))
+		return err == nil || len(exitStatus) > 0
+	})
+	require.Empty(t, exitStatus)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "outage"), nil, 0o600))
+	require.Equal(t, 1, <-exitStatus)
 }

@@ -13,7 +13,7 @@ cut off, and hears neither another producer nor a third of the signers, now coun
 
 **Failed.** Measuring the 2.2 s by the node's clock left `/readyz` at 200 in 1 to 4 of 40 checks, in five of six runs, because the first poll can come while the block is younger.
 
-**Cost.** A secondary that reaches only its own, healthy primary is unready until that one's next block is final. On an idle network with many producers, that can take minutes.
+**Cost.** A secondary that reaches only its own, healthy primary is unready until that one's next block is final. On an idle network with many producers, that can take minutes (`TestKnownIssueSecondaryWaitsForABlockOfItsIdlePrimary`).
 
 **Tests.** `TestSecondaryBehindItsCutOffPrimaryStaysUnready`, `TestOwnProducerCountsAfterACutOffOnlyWithANewFinalBlock`, `TestOwnProducerIsExcludedWhileTheLedgerAdvancesWithoutItsBlocks`.
 The first and the last each fail with their rule removed. The reproducer, narrowed to the promised 3 s, passed six of six runs.

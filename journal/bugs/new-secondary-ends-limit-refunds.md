@@ -12,3 +12,6 @@ The new node matches the form without a key too. That is safe, because it starts
 **Cost.** None.
 
 **Test.** `TestChargeIsRefundedAfterARegistrationAndARotation`.
+
+**An overwritten usage file** lacks the keys since its copy, so the recount missed the day's payments under a key that had been replaced again. On the day of an overwrite, it now counts every payment that names none of the member's present nodes.
+That includes those of a node that was removed that day. The test is `TestOverwrittenUsageRecountsThePaymentsOfEveryFormerIdentityKey`.

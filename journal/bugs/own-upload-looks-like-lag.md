@@ -13,3 +13,4 @@
 **Test.** `TestProbeDoesNotWaitBehindARequestOnOneHTTP2Connection`. The reproducer passes.
 
 **Left.** At 4 Mbit/s, some runs still cancel the request once, although no ping fails. The probes cross the same full queue, so a lost packet probably delays one beyond 700 ms.
+`TestKnownIssueDelayedProbeCancelsAnUpload` shows that with a delayed probe. The client cannot tell it from a paused node.

@@ -1,4 +1,4 @@
-# With a secondary node, a large request through nginx never completes on a slow link (open)
+# With a secondary node, a large request through nginx never completed on a slow link
 
 **Found by** an independent tester (a model), testing the client's fixes. The client of release 0.4.0 fails too.
 
@@ -7,4 +7,8 @@ The request takes 20 s without a secondary node, or with a queue of 100 ms. With
 
 **Probable cause.** nginx sends no frame while it buffers a body, so the client pings after 2 s, and the ping waits behind that body for longer than its timeout of 4 s.
 
-**Test.** It has no expected-failure test yet.
+**Fix.** Once a body of 64 KiB or more has lost its connection to a ping, such bodies use the configured transport for 10 minutes, as they do without a secondary node. Small requests keep the frequent pings, and no longer wait behind them.
+
+**Cost.** The first attempt is still lost. In those 10 minutes, a large request leaves a dead connection after 15 s instead of 6.
+
+**Test.** `TestLargeRequestCompletesIfItsPingWaitsBehindItsBody`, whose server pauses its reads. The fix was not run against nginx on a slow link.

@@ -164,7 +164,10 @@ func (s *submissionService) confirmDeclineWithPeers(ctx context.Context, id prot
 			"approval %s is declined, but a node may have sent its payment before it was removed, replaced, restored or upgraded from release 0.2.0; "+
 				"look up id %s at each node of the member",
 			id, state.Operation.ID)
-	case !isConfirmed || s.Node.GetStatus().State == client.NodeSyncing:
+	case !s.hasReachedLedgerEnd():
+		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+			"approval %s is declined at this node, but that has not caught up since its start, and may lack the payment or another node of the member; repeat the request", id)
+	case !isConfirmed:
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 			"approval %s is declined at this node, but the member's other nodes have not confirmed that and may still pay; repeat the request, or revoke token %q",
 			id, approval.RequestedBy)

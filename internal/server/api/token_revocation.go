@@ -14,7 +14,12 @@ import (
 // isOnlyNode reports whether the member has no other node. A node that is syncing or has not caught up cannot know that,
 // unless its ledger ends with the member's removal.
 func (s *revocationService) isOnlyNode() bool {
-	return !s.Tokens.IsShared() && (s.Node.HasCaughtUp() || s.isRemoved()) && s.Node.GetStatus().State != client.NodeSyncing
+	return !s.Tokens.IsShared() && s.hasReachedLedgerEnd()
+}
+
+// hasReachedLedgerEnd reports whether the node's ledger has been current since its start. Otherwise it can lack any earlier entry.
+func (s *revocationService) hasReachedLedgerEnd() bool {
+	return (s.Node.HasCaughtUp() || s.isRemoved()) && s.Node.GetStatus().State != client.NodeSyncing
 }
 
 // searchRevocation revokes token, which may be nil, if the final ledger has its revocation. It can return

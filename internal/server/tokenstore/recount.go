@@ -124,6 +124,23 @@ func (s *Store) indexUsagesLocked() map[chargeKey][]*usage {
 	return usages
 }
 
+// findUsagesOfFormerKeyLocked returns the elements of usages for a charge that names none of the member's present nodes, if the usage
+// file was overwritten today. That copy can lack an identity key that this node has had since.
+func (s *Store) findUsagesOfFormerKeyLocked(usages map[chargeKey][]*usage, charge Charge) []*usage {
+	if getDay(s.overwriteTime) < getDay(s.config.GetLedgerTime()) {
+		return nil
+	}
+	credential, err := protocol.DecodeCredential(charge.Credential)
+	isNamed := func(key protocol.PublicKey) bool {
+		return credential.NodeData[chargeDayBytes:] == string(key[:chargeNodeBytes])
+	}
+	if err != nil || len(credential.NodeData) != chargeDayBytes+chargeNodeBytes || slices.ContainsFunc(s.config.ListPeers(), isNamed) {
+		return nil
+	}
+	credential.NodeData = credential.NodeData[:chargeDayBytes]
+	return usages[chargeKey{string(credential.AppendTo(nil)), charge.Currency}]
+}
+
 // ApplyCharges counts charges, which are those of the positions from firstPosition up to endPosition, exclusive. Each
 // position counts once, also after a restart, because the usage file holds a sum together with its countedSize.
 func (s *Store) ApplyCharges(charges []Charge, firstPosition, endPosition uint64) {
@@ -138,6 +155,9 @@ func (s *Store) ApplyCharges(charges []Charge, firstPosition, endPosition uint64
 	for _, charge := range charges {
 		s.closeOfferLocked(charge)
 		candidates := usages[chargeKey{string(charge.Credential), charge.Currency}]
+		if len(candidates) == 0 && charge.Event == ChargePaid {
+			candidates = s.findUsagesOfFormerKeyLocked(usages, charge)
+		}
 		for _, current := range candidates {
 			isAttributable := len(candidates) == 1 || charge.Event == ChargePaid
 			if isAttributable && firstPosition <= current.countedSize && current.countedSize <= charge.Position {
@@ -199,7 +219,11 @@ func (s *Store) IncludePendingCharges(pending []Charge) {
 	defer s.mutex.Unlock()
 	usages, sums := s.indexUsagesLocked(), map[*usage]uint64{}
 	for _, charge := range pending {
-		for _, current := range usages[chargeKey{string(charge.Credential), charge.Currency}] {
+		candidates := usages[chargeKey{string(charge.Credential), charge.Currency}]
+		if len(candidates) == 0 {
+			candidates = s.findUsagesOfFormerKeyLocked(usages, charge)
+		}
+		for _, current := range candidates {
 			sums[current] = addSaturating(sums[current], charge.Amount)
 			current.spent = max(current.spent, addSaturating(current.paid, sums[current]))
 		}
