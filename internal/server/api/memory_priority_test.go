@@ -19,7 +19,8 @@ func TestOneTokenLeavesMemoryForStatementsAndLargeRootRequests(t *testing.T) {
 		return store.FindToken(created.Secret)
 	}
 	gateway := createToken("gateway")
-	for (&memoryReservation{budget: b, token: gateway}).growRequestToSize(maxOperationBodyBytes) == nil {
+	for err := error(nil); err == nil; {
+		err = (&memoryReservation{budget: b, token: gateway}).growRequestToSize(maxOperationBodyBytes)
 	}
 	statement := &memoryReservation{budget: b, token: createToken("reader")}
 	require.NoError(t, statement.growToSize(historyMemoryLimitBytes, historyMemoryLimitBytes))
