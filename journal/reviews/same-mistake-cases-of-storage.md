@@ -17,7 +17,7 @@ Each report of the bugs of release 0.4.0 names other places with the same mistak
 | `new-signer-prunes-unconfirmed-entries` | A wiped signer replays its promotion | Held, by reading: a replay marks the same commits | `TestNewSignerKeepsUnconfirmedEntries` has the live promotion. |
 | | The handover count, the removal guard and a second download | Held, by reading: all use `GetWholeRanges` | `TestEntriesCountAsWholeFromTheGainOfARoleOn` |
 | `truncated-history-hides-backfilled-entries` | A copy of the log from before the end of the backfill | Held | `TestOpenRefusesFilesFromBeforeTheEndOfABackfill` |
-| | Records of `restore --fill-gaps` | Held, by reading: they share `addGapEntries` | That test has only the backfill's. |
+| | Records of `restore --fill-gaps` | Held; the test is new | `TestOpenRefusesFilesFromBeforeAnImportOfGaps` |
 | `outdated-proof-store-empties-statements` | The marks of unknown outcomes | Held from the next savepoint on | `TestOpenRefusesAnArchiveWithoutTheMarksOfUnknownOutcomes` |
 | | Corrected times | **Fixed**, from the next savepoint on | `TestOpenRefusesAnArchiveWithoutTheCorrectedSlots` |
 | | A backfill that no savepoint follows | **Fixed** | `TestOpenRefusesAnArchiveFromBeforeABackfillThatNoSavepointFollows` |
@@ -40,7 +40,7 @@ Each report of the bugs of release 0.4.0 names other places with the same mistak
 | `lagging-keepers-cause-permanent-410` | A lagging holder, and a page that ends at the head | **Fixed** | `TestLaggingHoldersServeAPrunedPageThatEndsAtTheHead` |
 | | `CheckRangeIsAvailable`, the probes and `FetchLastEntry` | Held, by reading: each gives 503 while keepers claim the entry | `TestKeepersThatLagServeAPrunedPage` has that rule. |
 | `page-with-memo-in-gap-aborts` | A return in a camt.053 | Held; the test is new | `TestStreamedResponseIsRefusedBeforeAReturnOfATransferInAGap` |
-| | A ledger page inside the gap | Held, by reading `checkLedgerMemos` | None |
+| | A ledger page inside the gap | Held; the test is new | `TestLedgerPageWithAnOwnMemoInsideAGapIsRefusedRetryably` |
 | `large-payloads-block-audit-export` | A peer's request for its entries | **Fixed** | `TestLargeEntriesOfAMemberAreReadFromAChunkInBoundedParts`, `TestLargeEntriesOfAMemberAreRecoveredAndListedInBoundedParts` |
 | | Listings of the member's history | **Fixed** | The second of those |
 | | `countKnownEntries`, the recount of limits, the check of memos, the verification of a backup | Changed to the bounded reads | No test measures their memory. |

@@ -46,3 +46,18 @@ func TestOpenRefusesAnArchiveWithoutTheCorrectedSlots(t *testing.T) {
 		requireRefusedOpen(t, f.chain, replaceEntry(t, f.fs, outdated, archiveDirectory))
 	})
 }
+
+func TestOpenRefusesFilesFromBeforeAnImportOfGaps(t *testing.T) {
+	t.Parallel()
+	f := newGapFixture(t)
+	require.NoError(t, f.store.Close())
+	outdated, store := cloneFiles(f.fs), f.chain.openStore(t, f.fs)
+	require.NoError(t, errors.Join(store.FillGapsFrom(t.Context(), f.complete), store.Close()))
+	requireRefusedOpen(t, f.chain, replaceEntry(t, f.fs, outdated, archiveDirectory))
+
+	store = f.chain.openStore(t, f.fs)
+	require.Zero(t, store.CountGaps())
+	store.background.Wait()
+	require.NoError(t, errors.Join(store.writeSavepoint(store.head.Load()), store.Close()))
+	requireRefusedOpen(t, f.chain, replaceEntry(t, f.fs, outdated, memberHistoryDirectory))
+}
