@@ -2,4 +2,4 @@
 
 Found by an independent tester (a model), testing with a record of clients' requests.
 
-It is the same bug as [cancelled-transfer-is-listed](cancelled-transfer-is-listed.md).
+It is the same bug as [cancelled-transfer-is-listed](cancelled-transfer-is-listed.md). The test is `TestPageOfAListingContinuesPastCancelledIDs`.

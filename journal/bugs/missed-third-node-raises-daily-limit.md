@@ -6,4 +6,4 @@
 
 **Cause.** It sampled two nodes before and after.
 
-**Fix, cost and test.** See [the shares from the epochs](removed-secondary-keeps-share-days-later.md).
+**Fix, cost and test.** See [the shares from the epochs](removed-secondary-keeps-share-days-later.md), and `TestSharesOfADailyLimitFollowTheEpochs`.

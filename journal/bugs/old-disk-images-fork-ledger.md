@@ -33,7 +33,7 @@ now. Their disks, messages and clocks equal those after a power loss of all four
 intact disks runs, and finality must resume. Treating every reboot as a copy was rejected: it would break that promise to protect an
 action that the runbook forbids. A tokens directory on a volume outside the image does expose it.
 
-**Tests.** `TestCopiedLogIsFlaggedUnlessItsOriginalWatermarkConfirmsIt`, `TestOldCopiesOfLogsWaitForTheOnlyWitness`, `TestCurrentCopiesOfLogsVote`.
+**Tests.** `TestLogIsFlaggedUnlessItAndItsWatermarkAreOriginals`, `TestOldCopiesOfLogsWaitForTheOnlyWitness`, `TestCurrentCopiesOfLogsVote`.
 The reproducer that copied files printed OK.
 
 **The default in 0.4.0.** Block-level images of both directories are now a stated assumption. The manual had advised another volume, but

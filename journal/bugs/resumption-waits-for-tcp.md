@@ -6,7 +6,7 @@
 
 **Cause.** The other side's blocks came over new TCP connections of the history lane, whose slow start takes many round trips of 600 ms.
 
-**Fix and test.** [History travels as datagrams](catch-up-ignores-datagrams.md).
+**Fix and test.** [History travels as datagrams](catch-up-ignores-datagrams.md), which `TestHistoryOpensADatagramSessionWithoutAWarmLane` shows.
 
 **Result.** The nodes were ready after 13.0 s with that change alone, while the machine's load average reached 100, and after 8.3 s once the signers also [agreed on the nominators' turns](signers-start-nominations-apart.md). Each is one run.
 
