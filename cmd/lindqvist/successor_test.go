@@ -116,6 +116,7 @@ func TestSuccessorKeepsFinalTransfersAndPaysNoOldID(t *testing.T) {
 	for _, o := range old[:3] {
 		o.process.Stop(t, os.Interrupt)
 	}
+	devnettest.RequireText(t, founders[0].runScript(1, successorManual.findBlock("genesis --name"), "START_TIME=2020-01-01T00:00:00Z"), "precedes the closing")
 	for _, o := range founders {
 		o.runScript(0, successorManual.findBlock("genesis --name"), startTime)
 		require.Equal(t, founders[0].runBlock("genesis show"), o.runBlock("genesis show"))

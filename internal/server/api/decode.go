@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -75,6 +76,27 @@ func decodeObject(data []byte, destination any) error {
 	}
 	if err := json.Unmarshal(data, destination, options); err != nil {
 		return describeDecodingError(err)
+	}
+	if _, isToken := destination.(*client.TokenRequest); isToken {
+		return checkTokenBounds(data)
+	}
+	return nil
+}
+
+// checkTokenBounds refuses an empty amount in the limits of a client.TokenRequest, which would be taken for an absent one, and so for no limit.
+func checkTokenBounds(data []byte) error {
+	var request struct {
+		Limits []map[string]*string `json:"limits"`
+	}
+	if err := json.Unmarshal(data, &request); err != nil {
+		return describeDecodingError(err)
+	}
+	for index, limit := range request.Limits {
+		for _, name := range []string{"per_payment", "daily", "approval_threshold"} {
+			if amount := limit[name]; amount != nil && *amount == "" {
+				return newFieldProblem(http.StatusUnprocessableEntity, fmt.Sprintf("limits[%d].%s", index, name), "is empty; state an amount, or omit the field for no limit")
+			}
+		}
 	}
 	return nil
 }

@@ -30,6 +30,7 @@ func (c closingWriter) writeFiles(directory string) error {
 	usedIDs, err := c.usedIDs.WriteFiles(idDirectory, head.Configuration.Members)
 	closed := protocol.ClosedLedger{GenesisHash: c.network.GenesisHash, LedgerSize: head.Checkpoint.LedgerSize, LogRoot: head.Checkpoint.LogRoot, UsedIDs: usedIDs}
 	closing := ceremony.Closing{Predecessors: append(slices.Clone(c.network.Predecessors), closed), Members: head.Configuration.Members}
+	closing.Time = c.network.GetSlotTime(head.Checkpoint.Slot).UTC()
 	return errors.Join(err,
 		config.CreateJSONFile(filepath.Join(directory, ceremony.ClosingFileName), closing),
 		createTable(directory, ceremony.ClosingBalancesFileName, protocol.BalancesHeader, c.writeBalances),

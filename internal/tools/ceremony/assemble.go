@@ -39,6 +39,9 @@ func Assemble(terms Terms, descriptors []*Descriptor) (*protocol.Genesis, *Balan
 	var predecessors []protocol.ClosedLedger
 	var policies []protocol.OpeningPolicy
 	if terms.Closing != nil {
+		if err := terms.Closing.checkStartTime(terms.StartTime, time.Now()); err != nil {
+			return nil, nil, err
+		}
 		configuration.Members, predecessors = terms.Closing.addAbsentMembers(configuration.Members), terms.Closing.Predecessors
 		policies = terms.Closing.listOpeningPolicies(terms.Timing)
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/csvtable"
@@ -26,6 +27,8 @@ type Closing struct {
 	// Predecessors ends with the closed ledger.
 	Predecessors []protocol.ClosedLedger `json:"predecessors"`
 	Members      protocol.MemberList     `json:"members"`
+	// Time is the ledger time of the closing. Release 0.4.0 wrote none.
+	Time time.Time `json:"time,omitzero"`
 	// Policies is the content of ClosingPoliciesFileName.
 	Policies []protocol.OpeningPolicy `json:"-"`
 }
@@ -48,6 +51,15 @@ func ReadClosing(directory string) (*Closing, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return closing, nil
+}
+
+// checkStartTime refuses a successor that starts before c.Time. The predecessor's payments count as made at that start, so their
+// window for equal payments would end early. A recent startTime passes, because the predecessor's time can have jumped ahead.
+func (c *Closing) checkStartTime(startTime, now time.Time) error {
+	if startTime.Before(c.Time.Truncate(time.Second)) && now.Sub(startTime) > time.Hour {
+		return fmt.Errorf("the start time %s precedes the closing at %s, so old payments could be repeated", startTime.Format(time.RFC3339), c.Time.Format(time.RFC3339))
+	}
+	return nil
 }
 
 func readPolicies(path string) (policies []protocol.OpeningPolicy, _ error) {

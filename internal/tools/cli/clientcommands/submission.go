@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 const defaultTimeout = time.Minute
@@ -145,14 +146,18 @@ func checkOutcome(operation *client.Operation) error {
 }
 
 func describeOperation(operation *client.Operation) []field {
+	source, destination := formatAccount(operation.Debtor, operation.DebitAccount), formatAccount(operation.Creditor, operation.CreditAccount)
+	if operation.Type == protocol.KindRedeem.String() && destination != "" { // It debits that account of a removed member.
+		source, destination = destination, ""
+	}
 	fields := []field{
 		{"Type", operation.Type},
 		{"ID", operation.ID},
 		{"Status", string(operation.Status)},
 		{"Reason", strings.TrimSpace(operation.Reason + " " + operation.ReasonDetail)},
 		{"Retry ID", operation.RetryID},
-		{"From", formatAccount(operation.Debtor, operation.DebitAccount)},
-		{"To", formatAccount(operation.Creditor, operation.CreditAccount)},
+		{"From", source},
+		{"To", destination},
 	}
 	if operation.Amount != "" {
 		fields = append(fields, field{"Amount", operation.Amount + " " + operation.Currency})

@@ -137,6 +137,8 @@ func (f *changeFlags) addCurrencies(change *governance.Change, current *protocol
 		currency, err := ceremony.ParseCurrency(text)
 		if err == nil && current.FindCurrency(currency.Code) != nil {
 			err = errors.New("the ledger already has this currency")
+		} else if err == nil && edited[currency.Code.String()] != nil {
+			err = errors.New("this currency is stated twice")
 		}
 		if err != nil {
 			return fmt.Errorf("--currency %q: %w", text, err)

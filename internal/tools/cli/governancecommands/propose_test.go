@@ -46,3 +46,10 @@ func TestProposalCannotRevertAChangeThatWasEnactedFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestProposalRefusesACurrencyThatIsStatedTwice(t *testing.T) {
+	flags := changeFlags{currencies: []string{"XXA:2", "XXA:3"}}
+	if _, err := flags.buildChange(&protocoltest.NewFixture(4, 4, 4).Genesis.Configuration); err == nil || !strings.Contains(err.Error(), "twice") {
+		t.Fatalf("error %v, expected a refusal of the second --currency", err)
+	}
+}
