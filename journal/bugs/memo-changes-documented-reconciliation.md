@@ -8,4 +8,4 @@
 
 **Fix.** The command skips the lines within quotes.
 
-**Test.** The fix is in the manual, whose commands the tests run. The reproducer passes.
+**Test.** `TestMemoDoesNotChangeTheReconciliationOfTheManual` runs the manual's command, and fails with the old one. The reproducer passes.
