@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -18,13 +19,20 @@ const (
 	promisedLatencySeconds = 12
 )
 
-// runPacketBench requires the promised latency of every transfer. It accepts a missed lower limit, because other tests share the machine.
-func runPacketBench(t *testing.T, flags string) (report bench.Report) {
+var refusalProgressPattern = regexp.MustCompile(`not accepted: .*(overloaded|stalled) \d`)
+
+func startPacketBench(t *testing.T, flags string) *devnettest.Process {
 	t.Helper()
 	if err := packetnet.Run(packetnet.Options{HostCount: 1}, exec.Command("true")); errors.Is(err, packetnet.ErrUnsupported) {
 		t.Skip(err)
 	}
-	process := devnettest.Start(t, strings.Fields("bench --packets --json --accounts 1000 "+flags)...)
+	return devnettest.Start(t, strings.Fields("bench --packets --json --accounts 1000 "+flags)...)
+}
+
+// runPacketBench requires the promised latency of every transfer. It accepts a missed lower limit, because other tests share the machine.
+func runPacketBench(t *testing.T, flags string) (report bench.Report) {
+	t.Helper()
+	process := startPacketBench(t, flags)
 	exitCode, output := process.WaitForExit(t), process.ReadOutput(t)
 	if exitCode != 0 && exitCode != missedLimitExitCode {
 		t.Fatalf("exit code %d, expected 0 or %d:\n%s", exitCode, missedLimitExitCode, output)
@@ -81,6 +89,20 @@ func TestUnevenScenarioUsesCubicOnRealPackets(t *testing.T) {
 	if actual := runPacketBench(t, "--scenario uneven --nodes 4 --rate 20 --duration 2s").Packets.CongestionControl; actual != "cubic" {
 		t.Errorf("the congestion control is %q, expected cubic", actual)
 	}
+}
+
+// The load is several times what CUBIC carries on these paths. The test ends at the first refusal, because the backlog takes minutes to drain.
+func TestCrashedThirdOnCubicStillCausesRefusals(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	process := startPacketBench(t, "--scenario crash --network harsh --nodes 4 --rate 1000 --duration 30s --loss-percent 1 --congestion-control cubic --datagrams=false")
+	isRefused := false
+	devnettest.WaitUntil(t, "a refusal or the end of the load", func() bool {
+		output := process.ReadOutput(t)
+		isRefused = refusalProgressPattern.MatchString(output)
+		return isRefused || strings.Contains(output, "\nchecking ")
+	})
+	testtier.RequireKnownIssue(t, "blocked-udp-with-loss", isRefused)
 }
 
 func TestBenchRefusesInvalidPacketFlags(t *testing.T) {

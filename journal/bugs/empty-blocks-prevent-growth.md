@@ -8,4 +8,5 @@
 
 **Fix.** The cap is removed, and the tester's script passes. Liars can again raise the limit.
 
-**Test.** There is no Go test. The simulator scales transfers to the block limit, which hides the bug.
+**Test.** `TestEmptyBlocksOfOneProducerDoNotPreventGrowth` has 6,987 refusals if the smallest block sets the growth. It uses real memos, because the simulator cuts scaled transfers to the block limit.
+For that reason `TestBlocksGrowToCarryALoadAboveTheBaseLimit` passes without any growth, which `TestBlocksGrowToCarryMemosAboveTheBaseLimit` catches.

@@ -1,13 +1,17 @@
 package submission
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // requireDrained lets the router finish, and checks that it delivered everything and kept nothing.
@@ -62,25 +66,46 @@ func TestRoutingLatency(t *testing.T) {
 	}
 }
 
+// maxFileLatencies limits the latency of a file of 20,000 transfers, by memo size in bytes.
+var maxFileLatencies = map[int]time.Duration{450: 1500 * time.Millisecond, 2000: 3 * time.Second}
+
+// submitLargeFile drains a file and one later transfer. It returns an error if either is late.
+func submitLargeFile(t *testing.T, h *harness, memoSizeBytes int) error {
+	h.submitTransfers(20_000, memoSizeBytes)
+	h.runFor(time.Millisecond)
+	later := h.newTransfer(routingMember, 0)
+	h.router.AddOperation(&later)
+	h.runFor(500 * time.Millisecond)
+	_, isWaiting := h.submitTimes[later.ID]
+	require.Zero(t, requireDrained(t, h).ResentBytes, "memo size %d", memoSizeBytes)
+	if isWaiting {
+		return fmt.Errorf("memo size %d: the later transfer waited for the file", memoSizeBytes)
+	}
+	if maxLatency := maxFileLatencies[memoSizeBytes]; h.getLatency(100) > maxLatency {
+		return fmt.Errorf("memo size %d: expected at most %v, actual %v", memoSizeBytes, maxLatency, h.getLatency(100))
+	}
+	return nil
+}
+
 func TestLargeFileIsSpreadAndDoesNotDelayLaterTransfers(t *testing.T) {
-	for memoSizeBytes, maxLatency := range map[int]time.Duration{450: 1500 * time.Millisecond, 2000: 3 * time.Second} {
+	for memoSizeBytes := range maxFileLatencies {
 		// The blocks of the harness do not grow, so their base limits are those that a file reaches by growth.
 		genesis := protocoltest.NewFixture(60, 50, 50).Genesis
 		genesis.Configuration.Parameters.MaxBlockBytes *= genesis.Configuration.GetBaseSizeDivisor()
 		genesis.Configuration.Parameters.MaxBlockOperations *= protocol.BlockLimitFactor
-		h := newHarnessFrom(genesis)
-		h.submitTransfers(20_000, memoSizeBytes)
-		h.runFor(time.Millisecond)
-		later := h.newTransfer(routingMember, 0)
-		h.router.AddOperation(&later)
-		h.runFor(500 * time.Millisecond)
-		if _, isWaiting := h.submitTimes[later.ID]; isWaiting {
-			t.Errorf("memo size %d: the later transfer waited for the file", memoSizeBytes)
-		}
-		if statistics := requireDrained(t, h); h.getLatency(100) > maxLatency || statistics.ResentBytes > 0 {
-			t.Errorf("memo size %d: expected at most %v and no resend, actual %v and %+v", memoSizeBytes, maxLatency, h.getLatency(100), statistics)
-		}
+		require.NoError(t, submitLargeFile(t, newHarnessFrom(genesis), memoSizeBytes))
 	}
+}
+
+// The blocks of an idle ledger grow once those of 26 producers are final, which takes longer than maxFileLatencies.
+func TestLargeFileStillMissesItsLimitsAtTheBaseBlockLimit(t *testing.T) {
+	isShown := false
+	for memoSizeBytes := range maxFileLatencies {
+		h := newHarness()
+		isShown = submitLargeFile(t, h, memoSizeBytes) != nil || isShown
+		require.Less(t, h.getLatency(100)+finalityDelay, 12*time.Second, "memo size %d", memoSizeBytes)
+	}
+	testtier.RequireKnownIssue(t, "large-file-starts-at-base-limit", isShown)
 }
 
 func TestStallDoesNotMultiplyTraffic(t *testing.T) {

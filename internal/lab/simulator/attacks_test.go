@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +38,10 @@ func newScenarioConfig(t *testing.T, scenario Scenario, version uint32) Config {
 func traceAttack(t *testing.T, name string, version uint32, seed uint64) (trace attackTrace) {
 	config := newScenarioConfig(t, Scenario{Name: "byzantine", Behaviors: []string{name}, Duration: 15 * time.Second}, version)
 	config.Seed = seed
+	if strings.HasPrefix(name, "evasive-") { // An evasion starts once finality is overdue, and every honest vote is needed.
+		honest := slices.DeleteFunc(listMemberRange(0, config.SignerCount), func(member protocol.MemberIndex) bool { return slices.Contains(config.ByzantineMembers, member) })
+		config.Faults = append(config.Faults, Fault{Kind: FaultPause, At: faultStart, Duration: 3 * time.Second, Members: honest[:1]})
+	}
 	newHooks, regions := config.NewHooks, map[protocol.Hash]map[int]bool{}
 	firstDeliveries, firstRegions := map[protocol.Hash]*byzantine.BlockMessage{}, map[protocol.Hash]map[int]bool{}
 	firstSlot := protocol.GetDefaultTiming().CountSlots((faultStart + time.Second).Milliseconds())
@@ -137,8 +142,8 @@ func TestEveryCombinedAttackUsesItsTacticsAndIsSurvived(t *testing.T) {
 			t.Parallel()
 			for _, version := range liveVersions {
 				expected, actual := expectedTraces[name], traceAttack(t, name, version, 1)
-				// A revelation needs a split of the honest votes, and an evasion overdue finality, which some schedules lack.
-				for seed := uint64(2); seed <= 3 && ((expected.hasRevelation && !actual.hasRevelation) || (expected.hasMixedDelivery && !actual.hasMixedDelivery)); seed++ {
+				// A revelation needs a split of the honest votes, which some schedules lack.
+				for seed := uint64(2); seed <= 3 && expected.hasRevelation && !actual.hasRevelation; seed++ {
 					actual = traceAttack(t, name, version, seed)
 				}
 				if actual != expected {
@@ -154,7 +159,7 @@ func TestOrderingShowsWhenANominatorDecides(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	for _, hasPause := range []bool{false, true} {
-		config := newScenarioConfig(t, Scenario{Name: "steady", Duration: quorumPause}, protocol.LatestVersion)
+		config := newScenarioConfig(t, Scenario{Name: "steady", Duration: quorumPause}, protocoltest.GetDefaultVersion())
 		if hasPause {
 			config.Faults = []Fault{{Kind: FaultPause, At: faultStart, Duration: 8 * time.Second, Members: listMemberRange(10, 6)}}
 		}
@@ -174,7 +179,7 @@ func TestOrderingShowsWhenANominatorDecides(t *testing.T) {
 // The replay without anchors must accept the blocks that exceed the base size limit.
 func TestOrderingAcceptsBlocksAboveTheBaseSizeLimit(t *testing.T) {
 	t.Parallel()
-	config := newScenarioConfig(t, Scenario{Name: "max-size", Duration: 4 * time.Second}, protocol.LatestVersion)
+	config := newScenarioConfig(t, Scenario{Name: "max-size", Duration: 4 * time.Second}, protocoltest.GetDefaultVersion())
 	if actual := runOrFail(t, config).Ordering.DisplacedBlocks; actual.Total == 0 || actual.Count == actual.Total {
 		t.Errorf("displaced blocks: %+v, expected some blocks to keep their position", actual)
 	}
@@ -186,7 +191,7 @@ func TestCitationAttacksKeepThePromisedLatency(t *testing.T) {
 	for _, name := range byzantine.CitationAttacks {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runWithinPromisedLatency(t, newScenarioConfig(t, Scenario{Name: "byzantine", Behaviors: []string{name}, Duration: 15 * time.Second}, protocol.LatestVersion))
+			runWithinPromisedLatency(t, newScenarioConfig(t, Scenario{Name: "byzantine", Behaviors: []string{name}, Duration: 15 * time.Second}, protocoltest.GetDefaultVersion()))
 		})
 	}
 }

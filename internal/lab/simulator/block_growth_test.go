@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/lindqvist-cooperative/ledger/internal/lab/labnet"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 func TestBlocksGrowToCarryALoadAboveTheBaseLimit(t *testing.T) {
@@ -30,3 +33,31 @@ func TestBlocksGrowToCarryALoadAboveTheBaseLimit(t *testing.T) {
 	}
 	t.Logf("p99 %s, drops %v", p99, result.DropCounts)
 }
+
+// requireGrowth runs transfers with real memos, 30% above what the base limit of honestCount of the producers carries.
+// OperationSizeBytes would not need growth, because the simulator cuts each block's size to its limit.
+func requireGrowth(t *testing.T, producerCount, honestCount int) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	const signerCount, blocksPerSecond, memoSizeBytes, settledTime = 7, 10, 1800, 8 * time.Second
+	baseTransfersPerSecond := protocol.MaxBatchSizeBytes / memoSizeBytes * blocksPerSecond * honestCount / producerCount
+	config := Config{
+		Seed: 1, MemberCount: signerCount, ProducerCount: producerCount, SignerCount: signerCount, GetRoundTripTime: GetNamedNetwork(labnet.NetworkWAN),
+		Duration: 20 * time.Second, RecoveryTimeout: 60 * time.Second, MemoSizeBytes: memoSizeBytes,
+		TransfersPerSecond: baseTransfersPerSecond * 13 / 10 * signerCount / (signerCount - producerCount + honestCount), // A liar submits nothing.
+		AdjustGenesis: func(genesis *protocol.Genesis) {
+			genesis.Configuration.Parameters.MaxBlockBytes = protocol.MaxBatchSizeBytes
+		},
+	}
+	if honestCount < producerCount {
+		require.NoError(t, config.SetAttack(Attack{Members: listMemberRange(0, producerCount-honestCount), Behaviors: []string{"censor"}}))
+	}
+	result := runOrFail(t, config)
+	require.Zero(t, countBetween(result.RefusalTimes, settledTime, forever), "refusals")
+	require.Less(t, result.GetLatency(990, settledTime, forever), 3*time.Second)
+}
+
+func TestBlocksGrowToCarryMemosAboveTheBaseLimit(t *testing.T) { requireGrowth(t, 7, 7) }
+
+// With seven signers, two of the three producers could be Byzantine. The empty blocks of the third must not limit theirs.
+func TestEmptyBlocksOfOneProducerDoNotPreventGrowth(t *testing.T) { requireGrowth(t, 3, 2) }

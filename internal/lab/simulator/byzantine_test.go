@@ -42,7 +42,11 @@ const quorumPause = 15 * time.Second
 // pause until the nominators take turns.
 func runAttack(t *testing.T, version uint32, seed uint64, fault, setting string) attackRecord {
 	var record attackRecord
-	config := newAttackConfig(seed, "wan", fault, 10, 10, 30*time.Second)
+	duration := 30 * time.Second
+	if setting == "several periods" { // The schedule decides whether the branch of one stall is the heaviest at its release.
+		duration = 70 * time.Second
+	}
+	config := newAttackConfig(seed, "wan", fault, 10, 10, duration)
 	config.TransfersPerSecond = 20
 	switch setting {
 	case "nominations":
@@ -130,7 +134,7 @@ var attackEffects = map[string]attackEffect{
 	"withhold-shards":       {"", "censor", func(r attackRecord) int64 { return int64(r.announcementCount / 10) }},
 	"partial-delivery":      {"", "censor", func(r attackRecord) int64 { return int64(r.partialDeliveryCount / 10) }},
 	"late-branch":           {"", "healthy", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
-	"periodic-late-branch":  {"", "late-branch", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
+	"periodic-late-branch":  {"several periods", "late-branch", func(r attackRecord) int64 { return int64(r.LargestReorganization) }},
 	"balance":               {"", "silent", func(r attackRecord) int64 { return int64(r.AnchorOverrideCount + r.SkippedViewCount) }},
 	"stale-parents":         {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
 	"backfill":              {"", "healthy", func(r attackRecord) int64 { return int64(r.RedBlockCount) }},
@@ -170,9 +174,6 @@ func checkEveryAttack(t *testing.T, version uint32) {
 			}
 			if behavior == "late-branch" {
 				seedCount = 4 // In about one run of ten, the Byzantine members fail no view for long enough to reorder more.
-			}
-			if behavior == "periodic-late-branch" {
-				seedCount = 4 // A run has one stall, and the schedule decides whether its branch is the heaviest at the release.
 			}
 			if behavior == "split-nomination" {
 				seedCount = 4 // In about one run of ten, the control fails a view of each Byzantine nominator too.

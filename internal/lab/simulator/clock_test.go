@@ -113,7 +113,7 @@ func TestCheckerAcceptsAVoteBelowTheVotersFinalBlockAfterPruning(t *testing.T) {
 	// The outage exceeds the retention, so the first finalization after it prunes the last committed block.
 	config := newWANConfig(4, 4, 4, 25*time.Second,
 		Fault{Kind: FaultPowerLoss, Members: listMemberRange(0, 4), At: 3 * time.Second, Duration: 17 * time.Second}, newClockStep(0, 2, -day, 5, 21))
-	config.Seed, config.ProtocolVersion, config.GetRoundTripTime = 6, protocol.LatestVersion, GetNamedNetwork("lan")
+	config.Seed, config.GetRoundTripTime = 6, GetNamedNetwork("lan")
 	config.AdjustGenesis = func(genesis *protocol.Genesis) { genesis.Timing.MergeDepthMs, genesis.Timing.EpochGraceMs = 4000, 2000 }
 	checkStall(t, runOrFail(t, config), 3*time.Second, 20*time.Second)
 }

@@ -46,24 +46,26 @@ func TestCoordinationEndsAfterAPause(t *testing.T) {
 	})
 }
 
+var packetLossAttacks = []struct {
+	behavior    string
+	memberCount int
+	duration    time.Duration
+	seedCount   uint64
+}{
+	{"false-region-large", 100, 20 * time.Second, 1},
+	{"false-region", 20, 30 * time.Second, 3},
+	{"false-region-voting", 20, 30 * time.Second, 3},
+	{"false-region-voting", 25, 20 * time.Second, 3},
+	{"false-region-voting-large", 20, 20 * time.Second, 1},
+	{"boundary-echoed", 25, 20 * time.Second, 1},
+	{"timely-unmerged", 25, 20 * time.Second, 3},
+	{"withhold-shards", 25, 20 * time.Second, 3},
+}
+
 func TestAttacksUnderPacketLossKeepThePromisedLatencyAtEverySize(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	for _, testCase := range []struct {
-		behavior    string
-		memberCount int
-		duration    time.Duration
-		seedCount   uint64
-	}{
-		{"false-region-large", 100, 20 * time.Second, 1},
-		{"false-region", 20, 30 * time.Second, 3},
-		{"false-region-voting", 20, 30 * time.Second, 3},
-		{"false-region-voting", 25, 20 * time.Second, 3},
-		{"false-region-voting-large", 20, 20 * time.Second, 1},
-		{"boundary-echoed", 25, 20 * time.Second, 1},
-		{"timely-unmerged", 25, 20 * time.Second, 3},
-		{"withhold-shards", 25, 20 * time.Second, 3},
-	} {
+	for _, testCase := range packetLossAttacks {
 		scenario := Scenario{
 			Name: "byzantine", Behaviors: []string{testCase.behavior}, MemberCount: testCase.memberCount, TransfersPerSecond: 8000, LossPercent: 1, Duration: testCase.duration,
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/finality/voterelay"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -71,8 +72,9 @@ func TestRegionWithSilentRelaysStillVotes(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
 	runOnEachVersion(t, func(t *testing.T, version uint32) {
-		hasFallback := false
-		for seed := uint64(0); seed < 3 || (!hasFallback && seed < 10); seed++ { // The genesis hash selects the relays.
+		// One of three seeds must need a fallback. The genesis hash selects the relays, and depends on the version.
+		hasFallback, firstFallbackSeed := false, map[uint32]uint64{protocol.Version5: 3}[version]
+		for seed := range firstFallbackSeed + 3 {
 			config := newDisseminationConfig(seed, "wan", "silent-relays", 10, 31, 20*time.Second)
 			config.TransfersPerSecond, config.ByzantineMembers = 5, nil
 			for _, member := range listMemberRange(0, 31) {
@@ -81,7 +83,7 @@ func TestRegionWithSilentRelaysStillVotes(t *testing.T) {
 				}
 			}
 			result := runVersion(t, version, enableRelays(config))
-			hasFallback = hasFallback || result.VoteFallbackCount > 0
+			hasFallback = hasFallback || (seed >= firstFallbackSeed && result.VoteFallbackCount > 0)
 			if actual := result.GetLatency(1000, 0, forever); actual > 12*time.Second {
 				t.Errorf("seed %d: a highest latency of %s, expected at most 12 s", seed, actual)
 			}

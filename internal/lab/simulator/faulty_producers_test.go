@@ -12,16 +12,20 @@ import (
 )
 
 // runAttackOnHarsh runs scenario for each of seeds at 8,000 transfers/s, and requires the promised latency.
-func runAttackOnHarsh(t *testing.T, behavior string, scenario Scenario, seeds ...uint64) {
+func newHarshAttackConfig(t *testing.T, behavior string, scenario Scenario, seed uint64) Config {
 	scenario.Name, scenario.Behaviors, scenario.Network, scenario.SignerCount = "byzantine", []string{behavior}, labnet.NetworkHarsh, scenario.MemberCount
 	scenario.TransfersPerSecond, scenario.LinkMbit, scenario.ExecutionTimePerByte = 8000, 1000, MeasuredExecutionTimePerByte
+	config, err := scenario.NewConfig(seed)
+	require.NoError(t, err)
+	config.MeasuresOrdering = false
+	return config
+}
+
+func runAttackOnHarsh(t *testing.T, behavior string, scenario Scenario, seeds ...uint64) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("%s on %d nodes, seed %d", behavior, scenario.MemberCount, seed), func(t *testing.T) {
 			t.Parallel()
-			config, err := scenario.NewConfig(seed)
-			require.NoError(t, err)
-			config.MeasuresOrdering = false
-			runWithinPromisedLatency(t, config)
+			runWithinPromisedLatency(t, newHarshAttackConfig(t, behavior, scenario, seed))
 		})
 	}
 }
@@ -43,10 +47,35 @@ func TestLateBlocksForSomeSignersKeepThePromisedLatency(t *testing.T) {
 	}
 }
 
+var equivocationFloodScenario = Scenario{MemberCount: 20, ProducerCount: 20, LossPercent: 5, Duration: 25 * time.Second}
+
 func TestEquivocationFloodKeepsThePromisedLatency(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	runAttackOnHarsh(t, "equivocation-flood", Scenario{MemberCount: 20, ProducerCount: 20, LossPercent: 5, Duration: 25 * time.Second}, 30003, 30010, 30012, 30020, 30031)
+	runAttackOnHarsh(t, "equivocation-flood", equivocationFloodScenario, 30003, 30010, 30012, 30020, 30031)
+}
+
+// About one seed in 40 exceeds the limit, and any change of the schedule selects others. Release 0.4.0 had 7 in 30.
+func TestEquivocationFloodStillExceedsTheLimitInFewSeeds(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	const firstSeed, batchSeedCount, maxSeedCount, maxViolationCount = 30003, 40, 400, 3
+	newConfig := func(seed uint64) Config {
+		return newHarshAttackConfig(t, "equivocation-flood", equivocationFloodScenario, seed)
+	}
+	var violations []error
+	for offset := uint64(0); offset < maxSeedCount && len(violations) == 0 && !t.Failed(); offset += batchSeedCount {
+		RunSeeds(t.Context(), firstSeed+offset, batchSeedCount, newConfig, func(seed uint64, result Result, err error) {
+			if err != nil {
+				t.Error(err)
+			} else if err := checkPromisedLatency(newConfig(seed), result); err != nil {
+				violations = append(violations, err)
+			}
+		})
+	}
+	t.Log(violations)
+	require.LessOrEqual(t, len(violations), maxViolationCount)
+	testtier.RequireKnownIssue(t, "equivocation-flood-exceeds-limit", len(violations) > 0)
 }
 
 func TestHonestProducersOfHalfAsManyAsSignersKeepThePromisedLatency(t *testing.T) {

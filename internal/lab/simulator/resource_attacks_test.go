@@ -59,7 +59,7 @@ func newResourceAttackConfig(t *testing.T) Config {
 	scenario := Scenario{Name: "steady", MemberCount: 30, ProducerCount: 15, SignerCount: 15, TransfersPerSecond: 8000, Duration: 30 * time.Second}
 	config, err := scenario.NewConfig(1)
 	require.NoError(t, err)
-	config.ProtocolVersion, config.MeasuresOrdering = protocol.LatestVersion, false
+	config.MeasuresOrdering = false
 	return config
 }
 

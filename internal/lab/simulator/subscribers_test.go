@@ -101,8 +101,19 @@ func TestRegionOfSubscribersCatchesUpAfterAPartition(t *testing.T) {
 func TestSubscribersOn20MbitKeepTheLatency(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
+	requireSubscriberLatency(t, 100)
+}
+
+// Each of 53 members is a party to 302 of the 8,000 transfers per second, and docs/operations.md allows 300 on 20 Mbit/s.
+func TestSubscribersAtTheDocumentedMaximumKeepTheLatencyOn20Mbit(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	requireSubscriberLatency(t, 53)
+}
+
+func requireSubscriberLatency(t *testing.T, memberCount int) {
 	scenario := Scenario{
-		Name: "steady", MemberCount: 100, ProducerCount: 25, SignerCount: 25, TransfersPerSecond: 8000,
+		Name: "steady", MemberCount: memberCount, ProducerCount: 25, SignerCount: 25, TransfersPerSecond: 8000,
 		LinkMbit: 1000, PlainLinkMbit: 20, Duration: 8 * time.Second,
 	}
 	// The version changes the genesis hash, and so the producers' rotation. The p99 of one short run varies with that by 0.1 s.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -25,7 +25,7 @@ func TestFalseLagNoticesAndWithheldBlocksCostLittleAfterTheirOnset(t *testing.T)
 	testtier.RequireFull(t)
 	t.Parallel()
 	scenario := Scenario{Name: "byzantine", Behaviors: []string{"false-reports-large"}, Duration: 30 * time.Second}
-	result := runOrFail(t, newScenarioConfig(t, scenario, protocol.LatestVersion))
+	result := runOrFail(t, newScenarioConfig(t, scenario, protocoltest.GetDefaultVersion()))
 	require.Less(t, result.GetLatency(990, faultStart+10*time.Second, forever), 3*time.Second)
 }
 
