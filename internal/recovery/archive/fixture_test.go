@@ -61,22 +61,27 @@ type testNode struct {
 // runClusterTest starts the members on "share" or "all", with a ledger of blockCount blocks.
 func runClusterTest(t *testing.T, keepsOnlyShare bool, blockCount int, run func(*testing.T, *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		fixture := protocoltest.NewFixture(testMemberCount, testSignerCount, testSignerCount)
-		timing := &fixture.Genesis.Timing
-		timing.MergeDepthMs, timing.EpochGraceMs = testMergeDepth.Milliseconds(), 1000
-		timing.ArchiveSegmentEntries, timing.ArchiveKeeperCount = testSegmentEntryCount, testKeeperCount
-		c := &testCluster{t: t, fixture: fixture, chain: chaintest.NewChain(t, fixture)}
-		for member := range protocol.MemberIndex(testMemberCount) {
-			node := &testNode{memory: vfs.NewCrashableMem()}
-			if member >= testSignerCount {
-				node.filter = &member
-			}
-			c.startNode(member, node, node.memory, keepsOnlyShare)
-		}
+		c := startCluster(t, keepsOnlyShare)
 		synctest.Wait() // Otherwise the services' first round may or may not find entries.
 		c.commitBlocks(blockCount)
 		run(t, c)
 	})
+}
+
+func startCluster(t *testing.T, keepsOnlyShare bool) *testCluster {
+	fixture := protocoltest.NewFixture(testMemberCount, testSignerCount, testSignerCount)
+	timing := &fixture.Genesis.Timing
+	timing.MergeDepthMs, timing.EpochGraceMs = testMergeDepth.Milliseconds(), 1000
+	timing.ArchiveSegmentEntries, timing.ArchiveKeeperCount = testSegmentEntryCount, testKeeperCount
+	c := &testCluster{t: t, fixture: fixture, chain: chaintest.NewChain(t, fixture)}
+	for member := range protocol.MemberIndex(testMemberCount) {
+		node := &testNode{memory: vfs.NewCrashableMem()}
+		if member >= testSignerCount {
+			node.filter = &member
+		}
+		c.startNode(member, node, node.memory, keepsOnlyShare)
+	}
+	return c
 }
 
 type blockReader struct{ node *testNode }

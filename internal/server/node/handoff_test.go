@@ -41,34 +41,43 @@ func TestTransferAtARemovedSecondaryExpiresAfterItsNumberIsReused(t *testing.T) 
 	})
 }
 
+// strandOperations starts a cluster and stops all its nodes, so that only the outbox of secondary has transfers and relayed.
+// It returns the error of a submission that a slow machine has delayed beyond redialTimeout.
+func strandOperations(t *testing.T, transfers []client.TransferRequest, relayed *protocol.Operation) (_ *testCluster, secondary *testNode, _ error) {
+	c, _, secondary := startClusterWithSecondary(t)
+	defer secondary.stopNode()
+	for _, signer := range c.nodes[:testSignerCount] {
+		signer.stopNode()
+	}
+	expiresAt := time.Now().Add(2 * time.Second)
+	for _, transfer := range transfers {
+		transfer.ExpiresAt = expiresAt
+		if _, err := secondary.SubmitTransfer(t.Context(), transfer, client.Options{}); err != nil {
+			return c, secondary, err
+		}
+	}
+	relayed.ExpiresAtMs = expiresAt.UnixMilli()
+	batch, err := protocol.SignBatch(c.network.GenesisHash, protocoltest.GetSigner(2, "payment"), protocol.Reference{Block: c.network.GenesisHash}, []protocol.Operation{*relayed})
+	require.NoError(t, err)
+	results, err := secondary.SubmitBatch(t.Context(), client.SignedBatch{Encoded: batch.Encoded}, client.Options{})
+	if err == nil && results[0].Error != nil {
+		err = results[0].Error
+	}
+	return c, secondary, err
+}
+
 // requireHandoff checks that the pending transfers of a secondary node expire after excludeSecondary.
 func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	c, _, secondary := startClusterWithSecondary(t)
-	// By default the secondary refuses submissions from redialTimeout after the signers have stopped.
-	secondary.stopNode()
-	secondary.config.IgnoresStalls = true
-	secondary = c.startNode(testSignerCount, secondary.config)
-	c.nodes[testSignerCount] = secondary
-	c.waitUntilReady()
+	const maxSetupCount = 10
 	stranded, repeated := newTransferRequest(uuid.NewString()), newTransferRequest(uuid.NewString())
-	// The signers lose the transfers, which the secondary keeps in its outbox.
-	for _, signer := range c.nodes[:testSignerCount] {
-		signer.stopNode()
+	transfers, relayed := []client.TransferRequest{stranded, repeated}, protocoltest.NewTransfer(1, 2, 1, 5, 0)
+	c, secondary, err := strandOperations(t, transfers, &relayed)
+	for setupCount := 1; setupCount < maxSetupCount && client.HasCode(err, client.CodeStalled); setupCount++ {
+		c, secondary, err = strandOperations(t, transfers, &relayed)
 	}
-	for _, transfer := range []client.TransferRequest{stranded, repeated} {
-		transfer.ExpiresAt = time.Now().Add(2 * time.Second)
-		_, err := secondary.SubmitTransfer(t.Context(), transfer, client.Options{})
-		require.NoError(t, err)
-	}
-	relayed := protocoltest.NewTransfer(1, 2, 1, 5, time.Now().Add(2*time.Second).UnixMilli())
-	batch, err := protocol.SignBatch(c.network.GenesisHash, protocoltest.GetSigner(2, "payment"), protocol.Reference{Block: c.network.GenesisHash}, []protocol.Operation{relayed})
 	require.NoError(t, err)
-	results, err := secondary.SubmitBatch(t.Context(), client.SignedBatch{Encoded: batch.Encoded}, client.Options{})
-	require.NoError(t, err)
-	require.Nil(t, results[0].Error)
-	secondary.stopNode()
 	c.nodes = c.nodes[:testSignerCount]
 	for index, signer := range c.nodes {
 		c.nodes[index] = c.startNode(protocol.MemberIndex(index), signer.config)
@@ -80,7 +89,6 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	require.NoError(t, err)
 	require.Equal(t, client.StatusFinal, paid.Status)
 
-	secondary.config.IgnoresStalls = false
 	secondary = c.startNode(testSignerCount, secondary.config)
 	require.Eventually(t, func() bool {
 		actual, err := primary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
@@ -93,14 +101,15 @@ func requireHandoff(t *testing.T, excludeSecondary func(*testCluster)) {
 	expired, err := primary.ListTransfers(t.Context(), client.TransferQuery{Status: client.StatusExpired})
 	require.NoError(t, err)
 	require.Len(t, expired.Transfers, 1)
-	// The handoff can precede the secondary's discovery of its exclusion.
+	// The handoff can precede the secondary's discovery of its exclusion, but by at most maxDiscoveryDelay.
+	const maxDiscoveryDelay = 3 * handoffInterval
 	var status client.Status
 	require.Eventually(t, func() bool {
 		var actual client.Operation
 		actual, err = secondary.GetTransfer(t.Context(), "member-000", stranded.ID, client.Options{})
 		status = actual.Status
 		return err != nil || status != client.StatusPending
-	}, testTimeout, 50*time.Millisecond)
+	}, maxDiscoveryDelay, 50*time.Millisecond)
 	require.ErrorContains(t, err, "repeat the request at another node", "status %q", status)
 }
 

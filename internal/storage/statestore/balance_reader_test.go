@@ -22,11 +22,16 @@ func (f *gapFixture) readLastEntries(t *testing.T, gap Gap) ProvenPage {
 }
 
 // countRefusedStatements requests each account's statement for each slot of period, which must be refused or right.
+// The quick tier takes a sample of the slots.
 func (f *gapFixture) countRefusedStatements(t *testing.T, period Gap) (refusedCount int) {
+	slotStep := protocol.Slot(32)
+	if testtier.IsFull() {
+		slotStep = 1
+	}
 	accounts, _, err := f.store.ListAccounts("", 1000)
 	require.NoError(t, err)
 	for _, account := range accounts {
-		for slot := period.FirstSlot; slot < period.EndSlot; slot++ {
+		for slot := period.FirstSlot; slot < period.EndSlot; slot += slotStep {
 			query := StatementQuery{Account: account.Name, FromSlot: slot, ToSlot: period.EndSlot, Limit: 3}
 			actual, err := f.store.ReadStatement(query)
 			if IsPruned(err) {
@@ -44,7 +49,6 @@ func (f *gapFixture) countRefusedStatements(t *testing.T, period Gap) (refusedCo
 }
 
 func TestEntriesBetweenTwoOpenGapsAreStoredWithoutBalances(t *testing.T) {
-	testtier.RequireFull(t)
 	t.Parallel()
 	t.Run(latestVersionName, checkEntriesBetweenTwoOpenGapsAreStoredWithoutBalances)
 }
