@@ -1,7 +1,7 @@
 # Review of the restored tests
 
 An audit of release 0.4.0 listed 23 tests and checks that had become weaker. A reviewer (a model) that made none of the later changes compared each with the audit's requirement, at commit 9e9a0ff5.
-**13 are restored, 6 partly, and 4 not.** Each fault was planted in a temporary copy of one file. Every test that caught one passes without it. Each ran once, at a load average above 100 on 32 cores.
+**13 were restored, 6 partly, and 4 not;** [the last section](#the-second-restoration) has the later state of those ten. Each fault was planted in a temporary copy of one file. Every test that caught one passes without it. Each ran once, at a load average above 100 on 32 cores.
 
 | Row | Test or check | Verdict | Planted fault, or what is missing |
 |---|---|---|---|
@@ -40,3 +40,33 @@ An audit of release 0.4.0 listed 23 tests and checks that had become weaker. A r
 
 `.ci/run`, the race detector, any test on a real disk, and the tests of rows 16 and 18 to 21. Rows 1, 8 and 9 were measured without a planted fault.
 Row 3 had none in the snapshot package, row 5 ran one of its packet tests, and row 17 had a fault for one of its three quick cases.
+
+## The second restoration
+
+A model then restored the remaining rows and the tests that had become weaker since. It planted the faults itself, so **nobody else has reviewed these yet.**
+
+| Row | Now | Planted fault |
+|---|---|---|
+| 1 | The attack without loss runs on TCP. Each of the three tests has an expected failure on TCP with its seeds and limits, `TestAttacksOnTCPStillMissTheirLimits`: a settled p99 of 9.1 s, and 15.4 and 12.1 s. It ends at the first violation. | None; the bug is open. |
+| 8 | Partly. `TestCrashedThirdOnCubicStillCausesRefusals` runs real packets; with datagrams the same load has no refusal, and at most 2.5 s. `large-attack-fills-slow-links` keeps 150 Mbit/s. | None; the bug is open. |
+| 9 | Seed 14 is in the regular test, and seed 15 is the expected failure [`withheld-blocks-do-not-settle`](../bugs/withheld-blocks-do-not-settle.md). | None |
+| 14 | Partly. The refusing node must also have acknowledged a submission within 5 s. The record still has no metric. | A node that serves nothing: caught. |
+| 16 | Version 4 requires the warning, while the signers' archives are hidden and the debtor is down. | No warning on version 4: caught. |
+| 17 | The test of two open gaps runs in the quick tier, on every 32nd slot. `TestEntriesStayReadableWhileTheyMoveToTheArchive` runs on four threads. | A relative balance served as absolute, and a cache without its lock: both caught. |
+| 18 | In the simulator, subscribers on 20 Mbit/s keep 1.2 s at 302 transfers/s, with the seeds of the test at 160. `bench` still gives slow links the smallest shares. | Half of all memos sent to each subscriber, in the simulator's model of sizes: caught. |
+| 19 | With the default genesis the file misses its limits: the expected failure [`large-file-starts-at-base-limit`](../bugs/large-file-starts-at-base-limit.md). | None; the bug is open. |
+| 20 | A pause forces overdue finality, and seed 1 must show the evasion. `periodic-late-branch` must take effect in seed 1, over 70 s. Both also did in the two and three other seeds that were tried. A revelation may still take three seeds, which release 0.3.0 allowed only on version 3. | No evasion: caught. |
+| 21 | The default configuration, and the refusal within 3 s. The set-up is repeated if a slow machine misses the 0.7 s before the secondary refuses. | A replaced node ignores its accepted handoff: caught. |
+
+| Weaker since | Now | Planted fault |
+|---|---|---|
+| The simulator's tests without a version left version 4. | CI runs them again on it, on idle CPU time. All pass. | None |
+| Ten seeds for a fallback of the relays | Three fixed ones: 0 to 2, and 3 to 5 on version 5, where 0 to 2 need no fallback. | No fallback: caught on each version. |
+| Five of the flood's 40 seeds | All 40 run, and one [exceeds 12 s](../bugs/equivocation-flood-exceeds-limit.md). | None; the bug is open. |
+| The promise check accepted an expiry with or without a tentative event. | None may have one, as the API states, unless the nodes start as an earlier release. | An announced expiry: caught. |
+| An activation exempted earlier markers and timeouts. | The rules of version 3 apply up to the activation. | A missing marker and a late timeout before it: both caught. |
+| The README's test | It refuses a repeated name, and a script that neither the README nor `manual-scripts.txt` lists. | Both caught |
+| The recorded check exempted every acceptance from `fence-ends-only-revoked-tokens`. | Only a cutoff on version 5 is exempt. A run from version 4 to 5 holds, with 8 such rejections. | `DS02` without a revoked token, on versions 4 and 5: caught, and missed before. |
+| `empty-blocks-prevent-growth` had no test. | [It has one](../bugs/empty-blocks-prevent-growth.md). | The smallest block sets the growth: caught. |
+
+`TestSubscribersOn20MbitKeepTheLatency` still pools three seeds on version 5.
