@@ -7,8 +7,8 @@ import (
 
 // SubmitOrderedTransfers is SubmitTransfers without Options.Wait, for transfers whose outcomes depend on their order. The node
 // keeps the order only within a request. So each retry repeats the whole request, and where the transfers take several,
-// the next one waits until the earlier transfers have positions. After CodeApprovalRequired or CodeUnknownPrecedingID,
-// the later requests are not sent, and their transfers get that code too.
+// the next one waits until the earlier transfers have positions. After CodeApprovalRequired, CodeKeyNotAuthorized or
+// CodeUnknownPrecedingID, the later requests are not sent, and their transfers get that code too.
 func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []TransferRequest, options Options) ([]Result, error) {
 	results := make([]Result, len(transfers))
 	isInDoubt := false // A request that was then split may have been stored.
@@ -37,7 +37,7 @@ func (c *Client) SubmitOrderedTransfers(ctx context.Context, transfers []Transfe
 // The node keeps other transfers from overtaking it only within that request.
 func postponeUnsent(sent, unsent []Result) bool {
 	index := slices.IndexFunc(sent, func(result Result) bool {
-		return result.Error != nil && (result.Error.Code == CodeApprovalRequired || result.Error.Code == CodeUnknownPrecedingID)
+		return result.Error != nil && slices.Contains([]string{CodeApprovalRequired, CodeKeyNotAuthorized, CodeUnknownPrecedingID}, result.Error.Code)
 	})
 	if index < 0 {
 		return false

@@ -50,6 +50,9 @@ type Plan struct {
 	uncoveredAccounts map[string]bool
 	// unapprovedResult is the first payment on one of those that needs an approval, or nil. No waiting request writes it.
 	unapprovedResult *Result
+	// authorityErr is the first refusal that the member's suspension or its lack of a payment key has caused, or nil. Either can end
+	// before the next request. No waiting request writes it.
+	authorityErr error
 }
 
 // NewPlan validates the file in data, and looks up its accounts and what earlier runs sent. It sends no payment.

@@ -280,13 +280,11 @@ func (p *Plan) exemptOwnRow(payment *client.EqualPayment, indexesByID map[string
 }
 
 // findHiddenPayment returns a payment that is no row of this file, and that the exemption of the file's row own would let a
-// new row pass, or nil. It prefers one with the same reference.
+// row pass for the first time, or nil. It prefers one with the same reference.
 func (p *Plan) findHiddenPayment(own *client.EqualPayment, indexesByID map[string]int) (hidden *client.EqualPayment) {
-	if p.history.payments[own.Index].last != nil {
-		return nil // The first attempt was compared with those.
-	}
+	attempts := p.history.payments[own.Index].all
 	for _, earlier := range own.Earlier {
-		if _, isOwn := indexesByID[earlier.ID]; isOwn {
+		if _, isOwn := indexesByID[earlier.ID]; isOwn || (len(attempts) > 0 && hasPassedEntry(attempts[0], earlier.Position, own.Entries)) {
 			continue
 		}
 		if hidden == nil || (hidden.MayBeSeparate && !earlier.MayBeSeparate) {
@@ -297,10 +295,13 @@ func (p *Plan) findHiddenPayment(own *client.EqualPayment, indexesByID map[strin
 }
 
 // hasPassedEntry reports whether the unpaid attempt has passed the checks for equal payments after the entry at position. entries are
-// those of its row. The entries of one slot have one time, and the command of release 0.4.0 states no origin and compares no stated IDs.
+// the latest that equal its row as now written. The command of release 0.4.0 states no origin, and compares no stated IDs.
 func hasPassedEntry(attempt *client.Operation, position uint64, entries []client.EqualEntry) bool {
-	return hasPassedLedgerCheck(attempt) && attempt.Position != nil && position < *attempt.Position &&
-		!slices.ContainsFunc(entries, func(entry client.EqualEntry) bool { return entry.ID == attempt.ID && entry.Origin == "" })
+	if !hasPassedLedgerCheck(attempt) || attempt.Position == nil || *attempt.Position <= position { // The entries of one slot have one time.
+		return false
+	}
+	isBeyondEntries := len(entries) > 0 && *attempt.Position < entries[len(entries)-1].Position
+	return isBeyondEntries || slices.ContainsFunc(entries, func(entry client.EqualEntry) bool { return entry.ID == attempt.ID && entry.Origin != "" })
 }
 
 // hasPassedLedgerCheck reports whether the outcome of the unpaid attempt follows execution's check for equal payments.

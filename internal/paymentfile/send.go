@@ -166,7 +166,7 @@ func (p *Plan) sendChunks(ctx context.Context, shouldWait bool, addProgress func
 	var after uuid.UUID
 	for _, current := range p.chunks {
 		current.after = after
-		if err = p.checkApprovals(); err == nil {
+		if err = cmp.Or(p.authorityErr, p.checkApprovals()); err == nil {
 			err = p.submitInOrder(ctx, current, client.Options{}, func() error {
 				startWaiting()
 				return waitForChunks(p.chunks[:sentCount])
@@ -249,7 +249,8 @@ func (p *Plan) usesUncoveredAccount(result *Result) bool {
 func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Options) error {
 	if options.Wait { // Such a request keeps no order if it is split, so it must start no payment that was held back.
 		indexes = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool {
-			return p.Results[index].Status == StatusRefused || p.Results[index].isRefusedWith(client.CodeApprovalRequired)
+			result := &p.Results[index]
+			return result.Status == StatusRefused || result.isRefusedWith(client.CodeApprovalRequired) || result.isRefusedWith(client.CodeKeyNotAuthorized)
 		})
 	}
 	if err := ctx.Err(); err != nil || len(indexes) == 0 {
@@ -274,6 +275,9 @@ func (p *Plan) submitChunk(ctx context.Context, indexes []int, options client.Op
 		}
 		if !options.Wait && response.Error != nil && response.Error.Code == client.CodeApprovalRequired && p.usesUncoveredAccount(result) {
 			p.unapprovedResult = cmp.Or(p.unapprovedResult, result)
+		}
+		if !options.Wait && p.authorityErr == nil && response.Error != nil && response.Error.Code == client.CodeKeyNotAuthorized {
+			p.authorityErr = response.Error
 		}
 		if err == nil && response.Error != nil && (response.Error.IsRetryable || response.Error.Status == http.StatusConflict) {
 			err = response.Error

@@ -144,7 +144,7 @@ func (m *Machine) AdmitRows(s *Submission) {
 				s.request.group = getLaterGroup(s.request.group, result.record)
 			}
 		}
-		if result.Err != nil && s.rowRefusal == nil && s.request != nil && s.isRetryable(result.Err) {
+		if result.Err != nil && s.rowRefusal == nil && s.request != nil && (s.isRetryable(result.Err) || m.lacksPaymentAuthority(&s.operations[s.admittedCount], result.Err)) {
 			s.rowRefusal = result.Err
 		}
 	}
@@ -152,6 +152,11 @@ func (m *Machine) AdmitRows(s *Submission) {
 	if s.IsComplete() && s.request != nil {
 		m.sequencer.startRequest(s.request)
 	}
+}
+
+// lacksPaymentAuthority reports whether err refuses operation because the member cannot pay. That can end between two steps of an admission.
+func (m *Machine) lacksPaymentAuthority(operation *protocol.Operation, err error) bool {
+	return errors.Is(err, ErrUnauthorized) && operation.Member == m.config.Self && operation.Kind != protocol.KindGovernance
 }
 
 // isRetryable reports whether a repeat of the request may start the attempt that err refuses.

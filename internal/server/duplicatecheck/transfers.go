@@ -29,7 +29,7 @@ const (
 // maxSeparatePaymentCount bounds the separate payments that a search passes for one with the reference of the transfer.
 const maxSeparatePaymentCount = 256
 
-// maxFilePositionCount bounds the entries that listFilePositions, listEarlierPayments and listEqualEntries examine.
+// maxFilePositionCount bounds the result of listLatestMatches.
 const maxFilePositionCount = 32
 
 // ReleasedCommandOrigin is the origin of a row that the file command of an earlier release may have sent.
@@ -181,79 +181,88 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if payment = cmp.Or(payment, s.unpaidAttempt); payment != nil && payment.MayBeSeparate {
-		payment.FilePositions, err = s.listFilePositions(payment)
+	if payment = cmp.Or(payment, s.unpaidAttempt); payment == nil {
+		return nil, nil
 	}
-	if payment != nil && !payment.IsUnpaid && err == nil {
-		payment.Earlier, err = s.listEarlierPayments(payment)
+	matches, err := s.listLatestMatches(payment)
+	if err != nil {
+		return payment, err
 	}
-	if payment != nil && err == nil {
-		payment.Entries, err = s.listEqualEntries()
+	if payment.MayBeSeparate {
+		payment.FilePositions = listFilePositions(payment, matches)
 	}
-	return payment, err
+	if !payment.IsUnpaid {
+		payment.Earlier = s.listEarlierPayments(payment, matches)
+	}
+	payment.Entries = s.listEqualEntries(matches)
+	return payment, nil
+}
+
+// equalMatch is an equal entry with a stated ID.
+type equalMatch struct {
+	EqualEntry
+	slot      protocol.Slot
+	hasOrigin bool
+}
+
+// listLatestMatches returns the equal entries, latest first, up to the first that is neither recent nor from the file of latest.
+func (s *transferSearch) listLatestMatches(latest *Payment) (matches []equalMatch, _ error) {
+	paid, _ := latest.Operation.GetAttempt().GetFingerprint()
+	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys("")...) {
+		if err != nil {
+			return nil, err
+		}
+		earlier := s.getOwnTransfer(entry.Operation)
+		if earlier == nil || !s.isMatch(entry, earlier, "") { // The candidates include every entry that is stored beside an equal one.
+			continue
+		}
+		fingerprint, hasOrigin := earlier.GetFingerprint()
+		if len(matches) == maxFilePositionCount || (fingerprint.Origin != paid.Origin && !s.isRecent(&Payment{Entry: entry})) {
+			break
+		}
+		payment, err := s.followRetries(entry)
+		if err != nil {
+			return nil, err
+		}
+		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Origin: fingerprint.Origin, Payment: payment}, entry.Slot, hasOrigin})
+	}
+	return matches, nil
 }
 
 // listEqualEntries returns Payment.Entries. The latest payment of a row can hide that of a repeated file.
-func (s *transferSearch) listEqualEntries() (entries []EqualEntry, _ error) {
-	examinedCount := 0
-	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys("")...) {
-		if examinedCount++; err != nil || examinedCount > maxFilePositionCount {
-			return entries, err
-		}
-		earlier := s.getOwnTransfer(entry.Operation)
-		if earlier == nil || !s.isMatch(entry, earlier, "") {
-			continue
-		}
-		payment, err := s.followRetries(entry)
-		if err != nil {
-			return nil, err
-		}
-		if last := cmp.Or(payment, &Payment{Entry: entry}); !s.isExempt(last.Slot) && s.isRecent(last) {
-			fingerprint, _ := earlier.GetFingerprint()
-			entries = append(entries, EqualEntry{ID: earlier.ID, Position: entry.Position, Origin: fingerprint.Origin, Payment: payment})
+func (s *transferSearch) listEqualEntries(matches []equalMatch) (entries []EqualEntry) {
+	for _, match := range matches {
+		last := cmp.Or(match.Payment, &Payment{Entry: ledger.Entry{Position: match.Position, Slot: match.slot}})
+		if !s.isExempt(last.Slot) && s.isRecent(last) {
+			entries = append(entries, match.EqualEntry)
 		}
 	}
-	return entries, nil
+	return entries
 }
 
 // listEarlierPayments returns Payment.Earlier. The plan exempts a row of its own file by its time, which covers those too.
-func (s *transferSearch) listEarlierPayments(latest *Payment) (payments []*Payment, _ error) {
-	examinedCount := 0
-	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys("")...) {
-		if examinedCount++; err != nil || examinedCount > maxFilePositionCount || s.isExempt(entry.Slot) || !s.isWithin(s.getWindow(), entry.Slot) {
-			return payments, err
-		}
-		earlier := s.getOwnTransfer(entry.Operation)
-		if earlier == nil || entry.Position >= latest.Position || !s.isMatch(entry, earlier, "") {
-			continue
-		}
-		payment, err := s.followRetries(entry)
-		if err != nil {
-			return nil, err
-		} else if fingerprint, hasOrigin := earlier.GetFingerprint(); payment != nil && hasOrigin && !s.allowsEqual {
-			payment.MayBeSeparate = !hasSameReference(s.origin, fingerprint.Origin)
-			payments = append(payments, payment)
+func (s *transferSearch) listEarlierPayments(latest *Payment, matches []equalMatch) (payments []*Payment) {
+	for _, match := range matches {
+		if s.isExempt(match.slot) || !s.isWithin(s.getWindow(), match.slot) {
+			break
+		} else if match.Position < latest.Position && match.Payment != nil && match.hasOrigin && !s.allowsEqual {
+			match.Payment.MayBeSeparate = !hasSameReference(s.origin, match.Origin)
+			payments = append(payments, match.Payment)
 		}
 	}
-	return payments, nil
+	return payments
 }
 
 // listFilePositions returns Payment.FilePositions. The position of payment can be that of a retry, or of one of several equal
 // rows, and is then not adjacent to those of the other rows of its file.
-func (s *transferSearch) listFilePositions(payment *Payment) (positions []uint64, _ error) {
+func listFilePositions(payment *Payment, matches []equalMatch) (positions []uint64) {
 	paid, _ := payment.Operation.GetAttempt().GetFingerprint()
-	examinedCount := 0
-	for entry, err := range s.store.IterateCandidates(s.head, s.listKeys("")...) {
-		if examinedCount++; err != nil || examinedCount > maxFilePositionCount {
-			return positions, err
-		}
-		if earlier := s.getOwnTransfer(entry.Operation); earlier != nil && s.isMatch(entry, earlier, "") {
-			if fingerprint, _ := earlier.GetFingerprint(); fingerprint.Origin == paid.Origin {
-				positions = append(positions, entry.Position)
-			}
+	for _, match := range matches {
+		if match.Origin == paid.Origin {
+			positions = append(positions, match.Position)
 		}
 	}
-	return positions, nil
+	return positions
 }
 
 // findPayment returns the latest equal payment of another origin, if it counts. With a messageID it examines only

@@ -2,6 +2,8 @@ package clientcommands_test
 
 import (
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -144,4 +146,45 @@ func TestRetryOfAnUncheckedExportIsRefusedUnderTheReferenceOfThePaidFile(t *test
 	require.NoError(t, err)
 	require.Equal(t, "AM04", attempt.Reason)
 	expectError(t, newFileCommand(t, "id,"+payrollHeader+transferID+",usd,member-001,usd,600000,USD,\n")+" --retry-rejected", "it equals payment")
+}
+
+func TestUnrelatedEntriesDoNotEndTheSearchForEqualOnes(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	amounts := []string{"1", "1"}
+	for amount := range 60 {
+		amounts = append(amounts, strconv.Itoa(100+amount))
+	}
+	content := addIDs(formatRows(amounts...))
+	firstID := runFile(t, newFileCommand(t, content))[0].ID
+	expectError(t, newFileCommand(t, strings.Replace(content, firstID, transferID, 1)), "it equals payment "+firstID)
+	expectError(t, newExportCommand(t, "1 1 2 3 4"), "it equals payment")
+}
+
+func TestCancellationOfAReplacedIDDoesNotLetItsRetryPayAgain(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	content := addIDs(formatRows("1", "1"))
+	firstID := runFile(t, newFileCommand(t, content))[0].ID
+	send := newFileCommand(t, strings.Replace(content, firstID, transferID, 1))
+	expectOutput(t, send+" --cancel", "DS02")
+	expectError(t, send+" --retry-rejected", "it equals payment "+firstID)
+}
+
+func TestCorrectedRetryDoesNotPassThePaymentsBeforeItsAttempt(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	lines := strings.SplitAfter(addIDs(formatRows("1", "2000000")), "\n")
+	require.Equal(t, "final rejected/AM04", formatStatuses(runFile(t, newFileCommand(t, strings.Join(lines, "")))))
+	expectError(t, newFileCommand(t, lines[0]+strings.Replace(lines[2], ",2000000,", ",1,", 1))+" --retry-rejected", "it equals payment")
+}
+
+func TestManyEqualRowsAreRetriedAfterThePaidOneWasDeleted(t *testing.T) {
+	t.Parallel()
+	const rowCount = 40 // It exceeds the equal entries that the node lists.
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	lines := strings.SplitAfter(addIDs(formatRows(slices.Repeat([]string{"600000"}, rowCount)...)), "\n")
+	require.Equal(t, client.StatusFinal, runFile(t, newFileCommand(t, strings.Join(lines, "")))[0].Status)
+	retries := runFile(t, newFileCommand(t, lines[0]+strings.Join(lines[2:], ""))+" --retry-rejected")
+	require.Equal(t, rowCount-1, strings.Count(formatStatuses(retries), "rejected/AM04"))
 }
