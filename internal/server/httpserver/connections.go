@@ -259,6 +259,8 @@ func handleConnectionState(accepted net.Conn, state http.ConnState) {
 		if evicted := changed.connection.setActive(state == http.StateActive); evicted != nil {
 			evicted.Close()
 		}
+	} else if state == http.StateIdle {
+		changed.headerLines.beginHeader()
 	}
 }
 
@@ -308,12 +310,12 @@ func (c *Connection) EndRequest() {
 }
 
 type (
-	connectionKey    struct{}
-	streamCounterKey struct{}
+	connectionKey struct{}
+	sessionKey    struct{}
 )
 
 // addConnectionToContext is http.Server.ConnContext.
 func addConnectionToContext(ctx context.Context, accepted net.Conn) context.Context {
 	added := accepted.(*session)
-	return context.WithValue(context.WithValue(ctx, streamCounterKey{}, added.streams), connectionKey{}, added.connection)
+	return context.WithValue(context.WithValue(ctx, sessionKey{}, added), connectionKey{}, added.connection)
 }

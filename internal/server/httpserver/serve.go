@@ -77,9 +77,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 	defer stop()
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.ProtoMajor == 2 {
+			if current := request.Context().Value(sessionKey{}).(*session); request.ProtoMajor != 2 {
+				current.headerLines.isComplete.Store(true) // The counter can miss the end of a pipelined header.
+			} else {
 				bounded := WrapWriter(writer, request)
-				bounded.streams, writer = request.Context().Value(streamCounterKey{}).(*streamCounter), bounded
+				bounded.streams, writer = current.streams, bounded
 				defer bounded.ReleaseStream()
 			}
 			handler.ServeHTTP(writer, request)

@@ -60,8 +60,10 @@ type plaintextConnection interface {
 // session is a connection as net/http uses it.
 type session struct {
 	plaintextConnection
-	connection *Connection
-	streams    *streamCounter
+	connection  *Connection
+	streams     *streamCounter
+	headerLines headerLineCounter
+	isRefused   bool // Set by the Read that has sent the response of refuseHeader.
 	// runHandshake is nil without TLS, and after the first Read.
 	runHandshake func() error
 }
@@ -73,7 +75,15 @@ func (s *session) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
+	if s.isRefused {
+		return 0, errHeaderRefused
+	}
 	sizeBytes, err := s.streams.readFrames(s.plaintextConnection, buffer)
+	if s.streams.isHTTP1 && !s.headerLines.countLines(buffer[:sizeBytes]) {
+		s.isRefused = true
+		s.refuseHeader()
+		return 0, errHeaderRefused
+	}
 	if errors.Is(err, errUnhandledStreams) {
 		s.connection.table.evictions.Inc()
 		s.connection.Close()
