@@ -34,9 +34,12 @@ The first version also charged that much for [small lists of unknown length](sma
 **A second round** profiled the mix of all kinds, with two cores for the node on a shared machine. It peaked at 1,604 to 2,232 MiB in six runs, and 41% of the live heap was header maps, many of them of refused requests whose responses waited for the client.
 A request with more than 128 fields now gets 431 after all, and frees them first. The mix then peaked at 1,586 and 1,411 MiB. The profile also showed [a convoy at the clock](clock-readers-form-a-convoy.md), and the member's rate [has a reserve](one-token-takes-member-capacity.md) for other tokens.
 
+**Unfinished headers** need no token, and reach no handler. HTTP/1.1 connections with 4,100 fields each took a node beyond 2,600 MiB. The session now counts a header's lines as they arrive, and responds with 431 beyond 160.
+16,000 such connections then gave 158 MiB, in one run. The count misses up to 4 KiB that arrive together with an earlier request. The test is `TestUnfinishedHeaderIsRefusedOnceItHasTooManyLines`.
+
 **Open.** That mix still leaves another token's payments without a response, and the node falls behind. Each kind alone does not. Half of the CPU time goes to the collector, and a quarter to `net/http`, which parses a request before its token is known.
-Limiting the new streams of a token's connections to 2,000 per second after a refusal for its share changed nothing in two runs, and was removed. Headers that are still arriving need no token: 16,000 connections with 4,100 fields each gave 1,842 MiB.
-The script `check-uncharged-memory.py mixed` shows it. Its verdict depends on the machine's speed, so it is no expected-failure test.
+Limiting the new streams of a token's connections to 2,000 per second after a refusal for its share changed nothing in two runs, and was removed.
+The script `check-uncharged-memory.py mixed` shows it, with peaks of 1,660 to 1,685 MiB in three later runs on two cores. Its verdict depends on the machine's speed, so `TestKnownIssueLookupsOfOneTokenHaveNoCPUShare` shows only the cause.
 
 **Tests.** `TestRequestWithTooManyHeaderFieldsIsRefusedWithoutThem`, `TestHTTP2BodyIsDiscardedBeforeAHandlerThatDoesNotReadIt`, `TestListIsChargedForItsHTTP2ReceiveBuffer`, `TestHeaderFieldsAreChargedWhileTheHandlerRuns`,
 `TestEarlierRowsOfAReferenceAreReservedBeforeTheyAreRead`, `TestFileCancellationsOfOneTokenAreBounded`, `TestStreamCountsAsUnhandledUntilItsHandlerWrites`,
