@@ -31,6 +31,7 @@ func TestUnfinishedHeaderIsRefusedOnceItHasTooManyLines(t *testing.T) {
 			require.NoError(t, err)
 			response, err := http.ReadResponse(reader, nil)
 			require.NoError(t, err)
+			defer response.Body.Close()
 			_, err = io.Copy(io.Discard, response.Body)
 			require.NoError(t, err)
 			return response.StatusCode
