@@ -72,12 +72,27 @@ func TestBlocksOfHalfOfTheProducersCarryTheFullLoadOnVersion5(t *testing.T) {
 	require.Zero(t, countBetween(result.RefusalTimes, config.Overload.At, forever), "refusals")
 }
 
+func newQuarterOfProducersConfig(transfersPerSecond int) Config {
+	config := newWANConfig(10, 4, 10, 25*time.Second, Fault{Kind: FaultPowerLoss, At: time.Second, Duration: forever, Members: listMemberRange(0, 3)})
+	config.Overload = Overload{At: 5 * time.Second, Duration: 15 * time.Second, Members: listMemberRange(3, 7), TransfersPerSecond: transfersPerSecond}
+	config.MemoSizeBytes, config.AdjustGenesis = overloadMemoSizeBytes, raiseQuotaWeights
+	return config
+}
+
+func TestBlocksOfAQuarterOfTheProducersGrowOnVersion5(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	config := newQuarterOfProducersConfig(3000)
+	config.ProtocolVersion = protocol.Version5
+	result := runOrFail(t, config)
+	require.Zero(t, countBetween(result.RefusalTimes, config.Overload.At, forever), "refusals")
+	require.Less(t, result.GetLatency(1000, 0, forever), 12*time.Second)
+}
+
 func TestBlocksOfAQuarterOfTheProducersStillMissThePromise(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
-	config := newWANConfig(10, 4, 10, 25*time.Second, Fault{Kind: FaultPowerLoss, At: time.Second, Duration: forever, Members: listMemberRange(0, 3)})
-	config.Overload = Overload{At: 5 * time.Second, Duration: 15 * time.Second, Members: listMemberRange(3, 7), TransfersPerSecond: 8000}
-	config.MemoSizeBytes, config.AdjustGenesis = overloadMemoSizeBytes, raiseQuotaWeights
+	config := newQuarterOfProducersConfig(8000)
 	result := runOrFail(t, config)
 	latency, refusalCount := result.GetLatency(1000, 0, forever), countBetween(result.RefusalTimes, config.Overload.At, forever)
 	t.Logf("the slowest transfer took %s, and %d were refused", latency, refusalCount)
