@@ -39,13 +39,18 @@ const (
 	// times that while Byzantine producers could be the cause of an overload.
 	maxBaselineUsage = 0.5
 	baselineFactor   = 1.5
+	// Honest blocks confirm a true overload within confirmationTime. After that, an unconfirmed one is a load within the required
+	// rate, which is limited only once the checkpoint is older than maxUnconfirmedLag. Attacks on large transfers cause less.
+	confirmationTime  = 2 * time.Second
+	maxUnconfirmedLag = 7 * time.Second
 	// maxCorrectionFactor bounds estimateTotal, because the other members may not share the node's step.
 	maxCorrectionFactor = 3
 
-	admissionTimeConstant   = 500 * time.Millisecond
-	serviceTimeConstant     = 3 * time.Second
-	baselineTimeConstant    = 10 * time.Second
-	allowanceUpdateInterval = 50 * time.Millisecond
+	admissionTimeConstant    = 500 * time.Millisecond
+	serviceTimeConstant      = 3 * time.Second
+	baselineTimeConstant     = 10 * time.Second
+	baselineRiseTimeConstant = 2 * time.Second
+	allowanceUpdateInterval  = 50 * time.Millisecond
 )
 
 // Allowance is what a member's node may admit.
@@ -75,8 +80,9 @@ type admissionWindow struct {
 	// admissionRate and baseline are moving averages of the node's cost per second. It has admitted addedCost since updatedAt.
 	admissionRate, baseline, addedCost float64
 	updatedAt                          time.Time
-	// isConfirmed is set once honest producers' blocks have shown the current overload.
+	// isConfirmed is set once honest producers' blocks have shown the current overload, which began at startedAt.
 	isConfirmed bool
+	startedAt   time.Time
 }
 
 func (w *admissionWindow) updateAverages(now time.Time, finalizedCost float64, isBaseline bool) {
@@ -84,7 +90,7 @@ func (w *admissionWindow) updateAverages(now time.Time, finalizedCost float64, i
 	w.admissionRate = updateAverage(w.admissionRate, w.addedCost/elapsed.Seconds(), elapsed, admissionTimeConstant)
 	w.updatedAt, w.addedCost = now, 0
 	if isBaseline {
-		w.baseline = updateAverage(w.baseline, w.admissionRate, elapsed, baselineTimeConstant)
+		w.baseline = max(updateAverage(w.baseline, w.admissionRate, elapsed, baselineTimeConstant), updateAverage(w.baseline, w.admissionRate, elapsed, baselineRiseTimeConstant))
 	}
 	if finalizedCost > 0 { // A rate that fell between commits would amplify the backlog's oscillation.
 		w.serviceRate = updateAverage(w.serviceRate, finalizedCost/serviceTime.Seconds(), serviceTime, serviceTimeConstant)
@@ -142,7 +148,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	switch {
 	case !wasOverloaded && load > minCapacity && allowance.WindowUsage > 1:
 		window.serviceRate, window.finalizedAt, window.isConfirmed = max(window.serviceRate, initialShare*capacity), now.Add(-baseLatency), false
-		allowance.LimitedUntil = now.Add(limitHoldTime)
+		window.startedAt, allowance.LimitedUntil = now, now.Add(limitHoldTime)
 	case !wasOverloaded:
 		return
 	case meanLoad > minCapacity && getUsage(visibleBacklog, meanLoad) > lastingUsage, r.hasLinkBacklog(now):
@@ -163,6 +169,9 @@ func (r *Router) updateAllowance(now time.Time) {
 	window.isConfirmed = window.isConfirmed || r.links.isSaturated || r.getTrimmedLoad(meanTransferBytes) > minCapacity
 	if !window.isConfirmed {
 		allowance.CostPerSecond = max(allowance.CostPerSecond, baselineFactor*window.baseline)
+		if now.Sub(window.startedAt) > confirmationTime && finalAge < maxUnconfirmedLag {
+			allowance.CostPerSecond = max(allowance.CostPerSecond, baselineFactor*window.admissionRate)
+		}
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	tightTimeoutFactor = 2
 	// Above fullLoadShare, the load explains why other producers report full links.
 	fullLoadShare = 0.5
+	// Above maxCopyLoadShare, no duplicate fits. The promised load of 2 KB and the blocks of a lying third take up to 0.6 of the advised link.
+	maxCopyLoadShare = 0.75
 	// A saturated network carries less than the minimum capacity, which is then divided by saturatedCapacityDivisor.
 	saturatedCapacityDivisor = 20
 	// fullLinkLatency is what full links add to the base latency even without a backlog.
@@ -46,12 +48,17 @@ func GetLinkBlockBytes(network *protocol.Network, epoch *protocol.Epoch, uplink 
 type linkState struct {
 	uplink   protocol.Uplink
 	hasDelay bool // Conditions.HasLinkDelay.
-	// While isTight, a late block is probably queued, so resends wait longer and have no copies.
+	// While isTight, a late block is probably queued, so resends wait longer and the first has no copies.
+	// While isFull, which implies isTight, messages wait for links or are about to, so no resend has copies.
 	// While isSaturated, honest producers omit batches or are far behind, so admissions follow the measured service rate.
-	isTight, isSaturated bool
-	tightAt, saturatedAt time.Time
+	isTight, isFull, isSaturated bool
+	tightAt, fullAt, saturatedAt time.Time
 	// reportedAt is when more than a third of the producers last reported full links.
 	reportedAt time.Time
+}
+
+func (s *linkState) recordFullLink(now time.Time) {
+	s.tightAt, s.fullAt, s.isTight, s.isFull = now, now, true, true
 }
 
 // getCredibleDelay is getReportedDelay, but a report of full links needs most producers, or evidence of this node's own.
@@ -80,18 +87,22 @@ func (r *Router) updateLinkState(now time.Time, reportedDelay time.Duration) {
 		links.reportedAt = now
 	}
 	if links.reportedAt.Equal(now) || (links.isSaturated && now.Before(r.allowance.LimitedUntil)) {
-		links.saturatedAt, links.tightAt = now, now
+		links.saturatedAt = now
+		links.recordFullLink(now)
 	}
 	if links.uplink = protocol.GetUplink(r.config.Peers); r.epoch.IsSubscriber(r.config.Self) || (r.config.IsSecondary && r.epoch.IsVersion4()) {
 		links.uplink = protocol.Uplink{} // It carries no whole blocks, so it shows nothing about the links that do.
 	}
-	if links.hasDelay || r.getLinkLoadShare() > tightLoadShare {
+	if loadShare := r.getLinkLoadShare(); links.hasDelay || loadShare > maxCopyLoadShare {
+		links.recordFullLink(now)
+	} else if loadShare > tightLoadShare {
 		links.tightAt = now
 	}
 	if links.hasDelay || links.isSaturated {
 		r.uploadMargin.recordHighLoad(now)
 	}
 	links.isTight, links.isSaturated = now.Sub(links.tightAt) < linkStateHoldTime, now.Sub(links.saturatedAt) < linkStateHoldTime
+	links.isFull = now.Sub(links.fullAt) < linkStateHoldTime
 }
 
 // getLinkMessageShare returns the share of limits that one message should take on tight links. A round waits for the upload

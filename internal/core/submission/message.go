@@ -6,9 +6,9 @@
 // The Router sends at the send deadline: the round's start, less the delay to the producer and a margin that grows with the
 // load and with missed rounds. A large request goes to several blocks at once, and takes at most half of each. The Router
 // resends a batch in these cases:
-//   - The block omits it, is overdue, or is passed by finality. A small message then goes to several producers, and the
-//     Router avoids the first one. After repeated failures, some copies go to the farther producers, so a faulty near
-//     region cannot get them all.
+//   - The block omits it, is overdue, or is passed by finality. A small message then goes to several producers, and a
+//     large one does from its second failure on. The Router avoids the first producer. After repeated failures, some copies go to
+//     the farther producers, so a faulty near region cannot get them all.
 //   - Later blocks do not cite the block. The Router resends likewise, and avoids nobody.
 //   - The block is full, or the producer refuses for a quota. The Router resends one copy, once there is room.
 //

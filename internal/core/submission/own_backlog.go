@@ -50,7 +50,8 @@ func (r *Router) chargeUplink() time.Duration {
 			continue
 		}
 		if backlog >= busyUplinkBacklog {
-			backlog, r.links.tightAt, r.links.isTight = max(backlog, b.uplink.Lateness), now, true
+			backlog = max(backlog, b.uplink.Lateness)
+			r.links.recordFullLink(now)
 		}
 		for _, batch := range envelope.Message.(*BatchMessage).Batches {
 			backlog += b.getUploadTime(batch.GetSizeBytes())
