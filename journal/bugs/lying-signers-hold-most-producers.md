@@ -70,6 +70,16 @@ No combination closed the bug. `false-region-voting-large` exceeded 12 s in 9 of
 and one of those gets demoted. `hidden-branch` exceeded 12 s in about a sixth of the runs, although the seeds of its test pass. So the guarantees exclude this layout, and equal sets are the default of the ceremony and of `devnet`.
 With equal sets of 22, ten of the slowest attacks took at most 7.1 s on `harsh` with 5% loss, in two new seeds each.
 
+## One rule for the whole kind
+
+Neither of these was built.
+
+- **Version 5 makes every signer a producer.** That removes the layout, and with it [the raised limit](lying-producers-raise-block-limit.md) and [the few live producers](few-live-producers-exceed-limit.md). But its activation would give
+  a producer's load to signers on the 200 Mbit/s that the manual advises for them, and remove a role that release 0.4.0 documents.
+- **Governance refuses such a layout.** A ledger that has one could then not activate version 5, whose other rules prevent double payments.
+
+The [resend rules for large transfers](liars-delay-large-transfers.md) do not help: `false-region-voting-large` at 22 signers with 5% loss still exceeds 12 s in 7 of 8 seeds, with up to 34 s. In a trace, the honest producers' links were full, and their own blocks omitted batches or were bypassed.
+
 ## What is left
 
 - **Liars that vote are not stopped.** `false-region-voting-large` takes 17.2 s at 100 signers, and 12 to 19 s at 22 signers with 5% loss. The liars deny every block, so a citation needs every honest signer, while one region lacks their large blocks.

@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // Member 0 has equivocated in slot 10. A block of member 2 includes a batch, which its router then resends.
@@ -54,24 +56,36 @@ func TestBlockThatDependsOnAnEquivocatorDoesNotPreventAResend(t *testing.T) {
 	}
 }
 
+// produceAfterUnacknowledgedInclusion returns the batches of a producer's next block, after a resend of a batch that an unmerged block holds.
+func produceAfterUnacknowledgedInclusion(t *testing.T, isResentFirst bool, includingSlot protocol.Slot, queueDelay time.Duration) []*protocol.Batch {
+	c := newScriptedCore(t)
+	c.SetQueueDelay(queueDelay)
+	genesis, batch := protocol.Anchor{Block: c.network.GenesisHash}, c.reference.SignBatch(protocoltest.NewTransfer(1, 1, 2, 1, 0))
+	including := c.signBlock(protocol.Header{Producer: 2, Slot: includingSlot, Anchor: genesis, Parents: []protocol.Hash{genesis.Block}}, batch)
+	messages := []protocol.Message{&catchup.BlockResponse{Block: including}, &submission.BatchMessage{Slot: 40, Batches: []*protocol.Batch{batch}}}
+	if isResentFirst {
+		slices.Reverse(messages)
+	}
+	c.deliverMessages(messages...)
+	for len(c.produced) == 0 {
+		c.now = c.now.Add(c.network.GetSlotDuration())
+		for signer := range protocol.MemberIndex(4) {
+			c.ApplyEvent(c.now, consensus.MessageEvent{From: signer, Message: protocol.AssumeVerified(&forkchoice.Inventory{Blocks: []protocol.Hash{genesis.Block}})})
+		}
+		c.deliverMessages()
+	}
+	require.False(t, c.hasInPast(c.produced[0], including))
+	return c.produced[0].Batches
+}
+
 func TestUnacknowledgedBlockDoesNotPreventAResend(t *testing.T) {
 	for _, isResentFirst := range []bool{false, true} {
-		c := newScriptedCore(t)
-		genesis, batch := protocol.Anchor{Block: c.network.GenesisHash}, c.reference.SignBatch(protocoltest.NewTransfer(1, 1, 2, 1, 0))
-		including := c.signBlock(protocol.Header{Producer: 2, Slot: 12, Anchor: genesis, Parents: []protocol.Hash{genesis.Block}}, batch)
-		messages := []protocol.Message{&catchup.BlockResponse{Block: including}, &submission.BatchMessage{Slot: 40, Batches: []*protocol.Batch{batch}}}
-		if isResentFirst {
-			slices.Reverse(messages)
-		}
-		c.deliverMessages(messages...)
-		for len(c.produced) == 0 {
-			c.now = c.now.Add(c.network.GetSlotDuration())
-			for signer := range protocol.MemberIndex(4) {
-				c.ApplyEvent(c.now, consensus.MessageEvent{From: signer, Message: protocol.AssumeVerified(&forkchoice.Inventory{Blocks: []protocol.Hash{genesis.Block}})})
-			}
-			c.deliverMessages()
-		}
-		require.False(t, c.hasInPast(c.produced[0], including))
-		require.Len(t, c.produced[0].Batches, 1)
+		require.Len(t, produceAfterUnacknowledgedInclusion(t, isResentFirst, 12, 0), 1)
 	}
+}
+
+func TestUnacknowledgedBlockStillPreventsAResendAtAnOverloadedProducer(t *testing.T) {
+	const includingSlot = 2 // The queue delay raises Δ, within which a block is cited without acknowledgments.
+	require.Len(t, produceAfterUnacknowledgedInclusion(t, true, includingSlot, 0), 1)
+	testtier.RequireKnownIssue(t, "overloaded-producer-trusts-unmerged-blocks", len(produceAfterUnacknowledgedInclusion(t, true, includingSlot, 200*time.Millisecond)) == 0)
 }
