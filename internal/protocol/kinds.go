@@ -119,6 +119,14 @@ func defineLinkedKind(name string, role linkRole, memberEffect, creditorEffect E
 
 func (k OperationKind) String() string { return kindDefinitions[k].name }
 
+// ListPaymentKeyKinds returns the kinds of operation that a node can sign only while its member has a payment key.
+func ListPaymentKeyKinds() []OperationKind {
+	return []OperationKind{
+		KindTransfer, KindOpenAccount, KindIssue, KindRedeem, KindExchange, KindAccountPolicy, KindAcceptance, KindRefusal,
+		KindReturn, KindRecall, KindRecallRefusal, KindCancellation, KindNote,
+	}
+}
+
 // HasAmount reports whether the kind uses Amount.
 func (k OperationKind) HasAmount() bool { return kindDefinitions[k].optional&fieldAmount != 0 }
 

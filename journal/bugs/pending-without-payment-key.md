@@ -7,7 +7,7 @@
 **Cause.** In version 4 only the registered payment key can give an ID its entry. The attempt can never pay, but its ID is unused. If the node reported `rejected` or `expired` by itself,
 a repeat at the member's other node, or after a lost disk, would pay it under the next key, and so would its `retry_id`.
 
-**Fix.** In protocol version 5, the administration key may sign cancellations while the payment key is revoked. `revoke-payment-key` cancels the transfers, exchanges, returns and recalls that its node lists as pending.
+**Fix.** In protocol version 5, the administration key may sign cancellations while the payment key is revoked. `revoke-payment-key` cancels the operations that its node lists as pending.
 A repeat of the command does only that, at any node of the member. No load limit refuses these cancellations, since nothing else would drain an outbox that a thief has filled.
 
 **Tried and withdrawn.** A rule that gave the nodes' identity keys that authority ended every pending operation without a request. It failed `TestOnlyARegisteredKeyConsumesAChosenID`: between the first two steps of the runbook,

@@ -32,7 +32,7 @@ func (s *queryService) listListingRoutes() []route {
 			queryParameter{"from", huma.TypeString, "The ledger time at which the day starts, in RFC 3339. By default the last midnight in UTC."}),
 		newRoute("listTransfers", "/v1/transfers", "List the member's transfers", s.listTransfers, client.TransferPage{},
 			queryParameter{"status", huma.TypeString, "final, rejected, reserved, pending (with tentative) or expired. By default every transfer with a final position."},
-			queryParameter{"type", huma.TypeString, "transfer, which is the default, exchange, return, recall or recall_refusal."},
+			queryParameter{"type", huma.TypeString, "transfer, which is the default, exchange, return, recall or recall_refusal. With the status pending, any type that the payment key signs."},
 			queryParameter{"id", huma.TypeString, "Only the transfers with this ID, from any debtor and with any status."},
 			queryParameter{"direction", huma.TypeString, "outgoing or incoming."},
 			queryParameter{"counterparty", huma.TypeString, "The name of the other member."}, omitMemosParameter),

@@ -147,8 +147,11 @@ func (l *transferListing) parseType(query *queryParser) {
 	if name == "" || name == protocol.KindTransfer.String() {
 		return
 	}
-	l.filter.Kinds = slices.DeleteFunc([]protocol.OperationKind{protocol.KindExchange, protocol.KindReturn, protocol.KindRecall, protocol.KindRecallRefusal},
-		func(kind protocol.OperationKind) bool { return kind.String() != name })
+	kinds := []protocol.OperationKind{protocol.KindExchange, protocol.KindReturn, protocol.KindRecall, protocol.KindRecallRefusal}
+	if client.Status(query.Get("status")) == client.StatusPending { // A revocation of the payment key must cancel them all.
+		kinds = protocol.ListPaymentKeyKinds()
+	}
+	l.filter.Kinds = slices.DeleteFunc(kinds, func(kind protocol.OperationKind) bool { return kind.String() != name })
 	if len(l.filter.Kinds) == 0 {
 		query.rejectParameter("type", "transfer, exchange, return, recall or recall_refusal")
 	} else if query.Get("id") != "" || client.Status(query.Get("status")) == client.StatusReserved {

@@ -53,8 +53,8 @@ func (s *State) CancelPendingOperations(ctx context.Context, node *client.Client
 }
 
 func listPendingIDs(ctx context.Context, node *client.Client, debtor string) (ids []protocol.OperationID, _ error) {
-	for _, operationType := range []string{"", "exchange", "return", "recall", "recall_refusal"} {
-		query := client.TransferQuery{Status: client.StatusPending, Type: operationType, OmitMemos: true}
+	for _, kind := range protocol.ListPaymentKeyKinds() {
+		query := client.TransferQuery{Status: client.StatusPending, Type: kind.String(), OmitMemos: true}
 		for isFirstPage := true; isFirstPage || query.Cursor != ""; isFirstPage = false {
 			page, err := node.ListTransfers(ctx, query)
 			if err != nil {

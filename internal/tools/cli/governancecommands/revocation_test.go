@@ -2,6 +2,7 @@ package governancecommands
 
 import (
 	"bytes"
+	"errors"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -27,6 +28,21 @@ func TestRevocationOfThePaymentKeyCancelsPendingTransfers(t *testing.T) {
 			_, err := node.Client.SubmitTransfer(ctx, transfer, client.Options{})
 			require.NoError(t, err)
 			ledger.DelayBatches(1)
+			otherIDs := []string{uuid.NewString(), uuid.NewString(), uuid.NewString(), uuid.NewString(), uuid.NewString()}
+			_, issueErr := node.Client.IssueMoney(ctx, client.IssueRequest{ID: otherIDs[0], Creditor: "member-001", CreditAccount: "usd", Amount: "5", Currency: "USD"}, client.Options{})
+			_, redeemErr := node.Client.RedeemMoney(ctx, client.RedeemRequest{ID: otherIDs[1], DebitAccount: "usd", Amount: "5", Currency: "USD"}, client.Options{})
+			_, openErr := node.Client.OpenAccount(ctx, client.OpenAccountRequest{ID: otherIDs[2], Account: "new", Currency: "USD"}, client.Options{})
+			_, policyErr := node.Client.SetAccountPolicy(ctx, client.AccountPolicyRequest{ID: otherIDs[3], Account: "usd", Incoming: "closed"}, client.Options{})
+			_, cancelErr := node.Client.CancelOperation(ctx, client.CancellationRequest{ID: otherIDs[4]}, client.Options{})
+			require.NoError(t, errors.Join(issueErr, redeemErr, openErr, policyErr, cancelErr))
+			isDelayed := map[string]bool{transfer.ID: true}
+			for len(isDelayed) <= len(otherIDs) {
+				for _, batch := range ledger.DelayBatches(1) {
+					for _, operation := range batch.Operations {
+						isDelayed[operation.ID.String()] = true
+					}
+				}
+			}
 			if scenario != "the first request" {
 				ledger.CommitOperations(governance.Action{Type: governance.ActionRevokePaymentKey}.BuildOperation(0, uuid.New(), 0))
 			}
@@ -53,10 +69,12 @@ func TestRevocationOfThePaymentKeyCancelsPendingTransfers(t *testing.T) {
 			}
 			ledger.FinalizeUntil("the command", func() bool { return len(result) > 0 })
 			require.NoError(t, <-result)
-			require.Contains(t, output.String(), "Pending operations that now have an outcome: 1.")
-			actual, err := node.Client.GetTransfer(ctx, node.Member, transfer.ID, client.Options{})
-			require.NoError(t, err)
-			require.Equal(t, []string{"rejected", "DS02"}, []string{string(actual.Status), actual.Reason})
+			require.Contains(t, output.String(), "Pending operations that now have an outcome: 6.")
+			for _, id := range append(otherIDs, transfer.ID) {
+				actual, err := node.Client.GetTransfer(ctx, node.Member, id, client.Options{})
+				require.NoError(t, err)
+				require.Equal(t, []string{"rejected", "DS02"}, []string{string(actual.Status), actual.Reason})
+			}
 		})
 	}
 }
