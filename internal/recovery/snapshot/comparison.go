@@ -28,8 +28,13 @@ type comparisonState struct {
 }
 
 func (s *Service) compareIfDue(ctx context.Context) error {
-	if s.isHeadOld() || (time.Since(s.comparison.attemptedAt) < comparisonInterval && !s.IsStateUnconfirmed()) {
+	// The head of a removed member is always old, and the signers attest to it only the snapshot of its removal.
+	isAtRemoval := s.IsStateUnconfirmed() && s.isMemberRemovedIn(s.Network.GetCurrentEpoch())
+	if (s.isHeadOld() && !isAtRemoval) || (time.Since(s.comparison.attemptedAt) < comparisonInterval && !s.IsStateUnconfirmed()) {
 		return nil
+	}
+	if snapshots := s.GetSnapshots(); isAtRemoval && (len(snapshots) == 0 || snapshots[len(snapshots)-1].Height < s.State.GetHead().Height) {
+		s.State.CaptureOwnRemoval()
 	}
 	s.comparison.attemptedAt = time.Now()
 	return s.compareLatestSnapshot(ctx)

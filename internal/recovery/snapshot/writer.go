@@ -64,7 +64,8 @@ func (s *Service) takeSnapshot(ctx context.Context, capture *statestore.Capture)
 		return nil // The capture waited while replaceLostSnapshots downloaded this height or a later one.
 	}
 	keepsRemoval := capture.IsRemoval && capture.Configuration.IsSigner(s.Self)
-	if !capture.IsSnapshotPoint && !keepsRemoval {
+	isKept := capture.IsSnapshotPoint || (s.IsStateUnconfirmed() && capture.Configuration.Members[s.State.GetSelf()].State == protocol.MemberRemoved)
+	if !isKept && !keepsRemoval {
 		return nil
 	}
 	writer := &chunkWriter{ctx: ctx, directory: s.Directory, yield: newPacer(ctx)}
@@ -72,7 +73,7 @@ func (s *Service) takeSnapshot(ctx context.Context, capture *statestore.Capture)
 	if err == nil && keepsRemoval {
 		err = s.keepRemovalSnapshot(ctx, capture, *content)
 	}
-	if err == nil && capture.IsSnapshotPoint {
+	if err == nil && isKept {
 		descriptor := Descriptor{writer.writeChunk(content.appendTo(nil)), capture.Height, capture.Configuration.Number, capture.Checkpoint}
 		if err = writer.err; err == nil {
 			descriptors = append(s.selectPreviousSnapshots(descriptors), descriptor)

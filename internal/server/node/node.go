@@ -233,7 +233,9 @@ func (n *node) openStorage() (stored consensus.StoredState, err error) {
 func (n *node) newTransportConfig() transport.Config {
 	return transport.Config{
 		Network: n.network, Self: n.self, IdentitySeed: n.Keys.Identity, RotatedIdentitySeeds: n.Keys.Rotated.Identity, ListenAddress: n.PeerListenAddress,
-		NeedsHistory:         func() bool { return n.state.CountGaps() > 0 },
+		NeedsHistory: func() bool {
+			return n.state.CountGaps() > 0 || (n.snapshots != nil && n.snapshots.IsStateUnconfirmed())
+		},
 		AllowsDatagrams:      n.selectDatagramFilter(),
 		OptionalMessageTypes: optionalMessageTypes, IsReplacedKey: n.isReplacedKey, HandleHandoff: n.handleReplacedNodeFrame, ProofReceiver: proofReceiver{n},
 		Dial: n.Hooks.Dial, WrapListener: n.Hooks.WrapListener, Clock: n.clock, Handle: n.handleFrame, HandleRemoved: n.handleRemovedMemberFrame, Registerer: n.registry, Logger: n.Logger,
