@@ -14,6 +14,7 @@ The repeat then meets a final payment, and gets `equal_payment`. The command sea
 | Retry an `AM05` automatically | The row would pay under another ID and out of order, after a rejection event. |
 | Put the file's content into the digest | Rows would no longer be comparable with those of files without IDs. |
 | Refuse with 503, or a retryable 409 | Both were tried. 503 leaves the rows in doubt and moves the client to a node that lacks the equal row. The Go client did not repeat a 409. |
+| Retry it automatically after a new search | Two large exports can interleave, so that each loses other rows, and searches while the rest of the other is still pending. |
 | Build the whole plan again | With `--retry-rejected` it would retry what this run has just had rejected. |
 
 **Open.** Two files that go to different nodes of the member at the same moment still race, and the later row gets `AM05`. It passes with `--retry-rejected`. `TestKnownIssueConcurrentFilesAtTwoNodesRejectASeparatePayment` shows that.

@@ -8,7 +8,7 @@
 
 **Fix.** It compares positions. The exemption itself is still by time, which is safe, because the search returns the latest payment first and a slot is committed whole.
 An attempt without an origin has passed nothing, since the command of 0.4.0 compares no stated IDs. Its retry paid twice under the reference of a paid file too.
-Nor has an attempt with other content. The tester's random histories showed a corrected row that paid what its reference had paid before.
+Nor has [an attempt with other content](corrected-retry-repeats-paid-file.md).
 
 **Cost.** If that command sent a message, and the message has since lost a paid transaction that equals a rejected one, the retry needs a flag.
 

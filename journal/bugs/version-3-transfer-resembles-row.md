@@ -8,6 +8,13 @@
 
 **Open.** No code was tried, because the outcome is decided by the execution of version 4, which is released. A node can only refuse to send the batch, which pays it no sooner, and any other node can still send it.
 
+A second review found two designs in the node, and built neither:
+
+| Option | Against it |
+|---|---|
+| Refuse the batch with `outdated_signature` if execution would reject one of its transfers | A batch is sent whole, so up to 1,999 transfers that pay today would be refused too. The programs that sign on version 3 do not know that code. |
+| Forward the batch to the debtor's node, which signs it with a later reference | That node cannot tell it from a stranded row that a faulty peer replays, which would pay twice. A client also fails over because that node is down. |
+
 ## Rule for version 5
 
 None is needed. Version 5 follows only version 4, and the comparison ends `max_lifetime_ms` after the activation of version 4.

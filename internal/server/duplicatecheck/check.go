@@ -67,6 +67,8 @@ type Check struct {
 	// The first transfer sets these.
 	fingerprinter *memo.Fingerprinter
 	memoKeysErr   error
+	// missingKeyEndSlot is the last slot in which the memo key that memoKeysErr names was the newest, or 0 if it still is.
+	missingKeyEndSlot protocol.Slot
 	// paymentsByQuery spares the identical rows of a request the repeats of a long search.
 	paymentsByQuery map[query]*Payment
 }
@@ -82,9 +84,14 @@ func (c *Check) isWithin(window time.Duration, slot protocol.Slot) bool {
 	return slot+c.network.Timing.CountSlots(window.Milliseconds()) >= c.head.Checkpoint.Slot
 }
 
-// checkMemoKeys fails if the keyring lacks the newest memo key, or one that was the newest within messageWindow.
+// checkMemoKeys fails if the keyring lacks the newest memo key, or one that was the newest within messageWindow. It names the latest
+// such key, and sets c.missingKeyEndSlot.
 func (c *Check) checkMemoKeys() error {
 	configuration := c.head.Configuration
+	keys := configuration.Members[c.Self].Keys.Memo
+	if newest := keys[len(keys)-1]; !c.Keyring.HasKey(newest) {
+		return fmt.Errorf("%w, because it lacks the member's memo key %s; install that key, or allow equal payments", ErrUnavailable, newest)
+	}
 	for configuration.Number > 0 && c.isWithin(messageWindow, c.store.GetEpochEndSlot(configuration.Number-1)) {
 		previous, err := c.network.GetEpoch(configuration.Number - 1)
 		if err != nil {
@@ -92,13 +99,18 @@ func (c *Check) checkMemoKeys() error {
 		} else if int(c.Self) >= len(previous.Members) {
 			break
 		}
+		for _, key := range keys[len(previous.Members[c.Self].Keys.Memo)-1:] {
+			if !c.Keyring.HasKey(key) {
+				c.missingKeyEndSlot = c.store.GetEpochEndSlot(previous.Number)
+				return fmt.Errorf("%w, because it lacks the member's memo key %s; install that key, or %s", ErrUnavailable, key, c.formatExemption(c.missingKeyEndSlot))
+			}
+		}
 		configuration = previous.Configuration
 	}
-	firstGeneration := len(configuration.Members[c.Self].Keys.Memo) - 1
-	for _, key := range c.head.Configuration.Members[c.Self].Keys.Memo[firstGeneration:] {
-		if !c.Keyring.HasKey(key) {
-			return fmt.Errorf("%w, because it lacks the member's memo key %s; install that key, or allow equal payments", ErrUnavailable, key)
-		}
-	}
 	return nil
+}
+
+// formatExemption returns the advice that exempts the payments through lastSlot, and keeps the check of all later ones.
+func (c *Check) formatExemption(lastSlot protocol.Slot) string {
+	return "allow equal payments before " + c.network.GetSlotTime(lastSlot).Add(time.Millisecond).UTC().Format(time.RFC3339Nano)
 }

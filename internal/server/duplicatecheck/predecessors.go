@@ -12,7 +12,7 @@ import (
 )
 
 // ErrEqualsPredecessorTransfer is wrapped by the refusal of a transfer that may repeat one of a preceding ledger.
-var ErrEqualsPredecessorTransfer = errors.New("it may be paid; look it up there, and if this is a new payment, allow equal payments")
+var ErrEqualsPredecessorTransfer = errors.New("it may be paid; look it up there")
 
 // unreadableDigest stands for the content of a transfer whose memo is unreadable. Every content equals it.
 var unreadableDigest protocol.Hash
@@ -69,10 +69,10 @@ func (s *transferSearch) checkPredecessors() error {
 	}
 	location, err := s.predecessors.FindPayment(keys)
 	if errors.Is(err, predecessorids.ErrMissingPayments) {
-		return fmt.Errorf("%w, because %w; install the file of audit export-payments and restart the node, or allow equal payments", ErrUnavailable, err)
+		return fmt.Errorf("%w, because %w; install the file of audit export-payments and restart the node, or %s", ErrUnavailable, err, s.formatExemption(0))
 	} else if location != nil {
-		return fmt.Errorf("the transfer of %s %s to %s equals the one at position %d of the preceding ledger %s, so %w",
-			key.amount, key.currency, key.creditor, location.Position, location.GenesisHash, ErrEqualsPredecessorTransfer)
+		return fmt.Errorf("the transfer of %s %s to %s equals the one at position %d of the preceding ledger %s, so %w, and if this is a new payment, %s",
+			key.amount, key.currency, key.creditor, location.Position, location.GenesisHash, ErrEqualsPredecessorTransfer, s.formatExemption(0))
 	}
 	return err
 }

@@ -119,7 +119,7 @@ func (c *Check) loadMemoKeys() (err error) {
 func (c *Check) findEqualPayment(transfer *protocol.Operation, q *query) (*Payment, error) {
 	if len(c.gaps) > 0 && !q.allowsEqual {
 		return nil, ErrHistoryGap
-	} else if c.memoKeysErr != nil && !q.allowsEqual {
+	} else if c.memoKeysErr != nil && !q.allowsEqual && (c.missingKeyEndSlot == 0 || !c.network.GetSlotTime(c.missingKeyEndSlot).Before(q.allowsEqualBefore)) {
 		return nil, c.memoKeysErr
 	} else if payment, isCached := c.paymentsByQuery[*q]; isCached {
 		return payment, nil
