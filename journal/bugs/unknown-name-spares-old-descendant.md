@@ -8,4 +8,6 @@ A ledger that began with version 5 has no such token, and gets no such entry.
 
 **Cost.** Such a revocation takes one more checkpoint, and in a stall 5 s more until its 503. A node of release 0.4.0 ignores the entry.
 
-**Tests.** `TestRevocationEndsTheDescendantsOfRelease4AtASilentNode`. `TestFenceAloneSparesADescendantOfRelease4`, the former expected failure, now guards what release 0.4.0 has spared.
+Each repeat writes another entry, and a node with a gap in its history can write only 16 for a name. It then relies on those, unless it knows a later token with the name; that one's revocation gets 503 until the gap closes.
+
+**Tests.** `TestRevocationEndsTheDescendantsOfRelease4AtASilentNode`, `TestRevocationAtANodeWithAGapSucceedsAfterManyRepeats`. `TestFenceAloneSparesADescendantOfRelease4`, the former expected failure, now guards what release 0.4.0 has spared.

@@ -85,7 +85,9 @@ func (s *revocationService) revokeUnstatedDescendants(ctx context.Context, name 
 	if s.Network.Configuration.IsVersion5() || !configuration.IsVersion4() || !configuration.IsActive(s.Self) || !s.Tokens.MayLackDescendants(name) {
 		return nil
 	}
-	if _, err := s.revokeOnLedger(ctx, tokenstore.FormatDescendantsName(name), nil); err != nil {
+	_, err := s.revokeOnLedger(ctx, tokenstore.FormatDescendantsName(name), nil)
+	// Each repeat takes another ID, and a node with a gap can use only the first few.
+	if err != nil && (!errors.Is(err, tokenstore.ErrRevocationUnknown) || !s.Tokens.HasDescendantsRevocation(s.getTokenLedger(), name)) {
 		return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
 			"token %q is revoked, but the member's other nodes may still accept the tokens that it created: %v; repeat the request", name, err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 var creatorHashPattern = regexp.MustCompile(`,"CreatorHash":"[^"]+"`)
@@ -50,5 +51,21 @@ func TestRevocationEndsTheDescendantsOfRelease4AtASilentNode(t *testing.T) {
 			}
 			require.NoError(t, sendPayment(t, connectWithSecret(silent, secrets["unrelated"])))
 		})
+	}
+}
+
+func TestRevocationAtANodeWithAGapSucceedsAfterManyRepeats(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	const repeatCount = 20
+	ledger := newVersion4LedgerWithSecondary(t)
+	node := ledger.Nodes[1]
+	ledger.StopNode(node)
+	ledger.PassDuplicateWindow()
+	ledger.StartFromSnapshot(node)
+	ledger.StartFinalizing()
+	connectWithToken(t, node, client.TokenRequest{Name: "operator", Scopes: []client.Scope{client.ScopeOperate}})
+	for index := range repeatCount {
+		require.NoError(t, getError(node.Client.RevokeToken(t.Context(), "operator")), "request %d", index)
 	}
 }

@@ -121,7 +121,16 @@ func (s *Store) MayLackDescendants(name string) bool {
 	return len(s.listNamesakes(name)) == 0 || (s.IsShared() && s.HasNameWithScope(name, client.ScopeOperate))
 }
 
-// applyDescendantsRevocation durably revokes token if ledger has such an entry for it or for one of its ancestors.
+// HasDescendantsRevocation reports whether ledger has an entry of FormatDescendantsName after the creation of every known token with name.
+func (s *Store) HasDescendantsRevocation(ledger Ledger, name string) bool {
+	entries, _ := ListNameRevocations(ledger, FormatDescendantsName(name)) // A failed read proves no entry.
+	tokens := s.listNamesakes(name)
+	return slices.ContainsFunc(entries, func(entry *LedgerEntry) bool {
+		return !slices.ContainsFunc(tokens, func(token *Token) bool { return !token.wasCreatedBefore(entry) })
+	})
+}
+
+// applyDescendantsRevocation durably revokes token if ledger has an entry of FormatDescendantsName for it or for one of its ancestors.
 func (s *Store) applyDescendantsRevocation(token *Token, ledger Ledger) error {
 	// A forged record can form a cycle.
 	for depth := 0; token != nil && depth < s.CountTokens(); token, depth = s.findCreatorOfAnyRelease(token), depth+1 {
