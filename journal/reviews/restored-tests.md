@@ -34,7 +34,7 @@ An audit of release 0.4.0 listed 23 tests and checks that had become weaker. A r
 - `.ci/run`, `packet_loss_test.go` and `haproxy_test.go` lost no assertion. The fault tests and the scripts of known issues only moved to their own stages.
 - `TestReadmeNamesEachReproducer` accepts a name that the README lists twice, which it refused before. It does not notice a script that the README omits, and such a script never runs.
 - The promise check now accepts an expiry without a tentative event if its position precedes every announced one. A planted fault covers the other order.
-- **Weaker (66aafe23):** `TestSubscribersOn20MbitKeepTheLatency` pools three seeds on version 5. Its original seed alone has a p99 of 1.22 s there, and the limit is 1.2 s. `TestRegionWithSilentRelaysStillVotes` may try ten seeds for a fallback instead of three.
+- **Weaker (66aafe23):** `TestSubscribersOn20MbitKeepTheLatency` pools three seeds on version 5. Its original seed alone has a p99 of 1.22 s there, and the limit is 1.2 s. Version 5 is not slower: seeds 1 to 6 take 1.00 to 1.14 s on version 4 and 1.01 to 1.22 s on version 5, with means of 1.07 and 1.08 s. `TestRegionWithSilentRelaysStillVotes` may try ten seeds for a fallback instead of three.
 
 ## Not run
 
