@@ -28,7 +28,7 @@ func (e *environment) cancelFile(command *cobra.Command, apiClient *client.Clien
 	results := cancellation.Results
 	rows, paidCount := [][]string{{"ID", "STATUS", "DETAIL"}}, 0
 	for _, result := range results {
-		if result.Status == client.StatusFinal || result.Status == client.StatusReserved {
+		if result.Status == client.StatusFinal || result.Status == client.StatusReserved || result.Status == paymentfile.StatusUndetermined {
 			paidCount++
 		}
 		rows = append(rows, []string{result.ID, string(result.Status), strings.TrimSpace(result.Reason + " " + result.ReasonDetail)})
