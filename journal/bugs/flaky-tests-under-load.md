@@ -9,3 +9,8 @@ A model repeated the suite 41 times with more processes than cores. One failure 
 | The state store's tests that list files | 1, in a CI run | Pebble deletes obsolete tables in the background, between the listing and the `Stat`. | A file that is gone is skipped. |
 
 A wrong guess for the second: the node had waited out `decisionTimeout`. The failing runs were no slower than the others.
+
+## Two nodes' batches in either order
+
+`TestPendingMessageWithARemovedUETRIsPaidOnce` expected `AM05` for the second of two equal messages at two nodes, and once got `ACSC`. That looked like a double payment. In 3,200 runs on starved cores it happened 81 times, and each time the first message had `AM05`: its node had signed later.
+The test now reads both outcomes, and requires one payment and one `AM05`.

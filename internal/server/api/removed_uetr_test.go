@@ -120,8 +120,14 @@ func TestPendingMessageWithARemovedUETRIsPaidOnce(t *testing.T) {
 	ledger := newSecondaryMessageLedger(t)
 	expectMessageStatus(t, ledger.Nodes[0], "", formatTransferMessage(1), http.StatusAccepted)
 	ledger.StartFinalizing()
-	_, body := postMessage(ledger.Nodes[1], "reference=17&wait=final", removeUETRs(formatTransferMessage(1)))
-	require.Contains(t, body, "AM05")
+	_, later := postMessage(ledger.Nodes[1], "reference=17&wait=final", removeUETRs(formatTransferMessage(1)))
+	_, earlier := postMessage(ledger.Nodes[0], "wait=final", formatTransferMessage(1))
+	if strings.Contains(earlier, "AM05") { // The first node signs its batch asynchronously, so the other one's can precede it.
+		earlier, later = later, earlier
+	}
+	require.Contains(t, earlier, "<TxSts>ACSC</TxSts>")
+	require.Contains(t, later, "AM05")
+	require.NotContains(t, later, "ACSC")
 }
 
 func TestDamagedMessageIsNotRejectedAsAGroupIfItWasPaidWithUETRs(t *testing.T) {
