@@ -8,6 +8,8 @@ Found by an independent tester (a model), testing the operator's tools.
 
 **Fix.** The backup of a node that prunes, or that has started from a snapshot, has its archive. Those files never change and pruning writes them first, so they are listed after the backup's instant, 256 at a time, and do not prolong its pause. `restore` omits them from an unauthenticated backup, because a read checks only their checksums.
 
+One unreadable file at first failed the whole backup, as an independent tester (a model) found, testing these fixes. The backup now omits it with a warning in the log, and the node fetches it again.
+
 **First attempt.** The manual told the operator to copy `archive/`, to keep backups small. But a backup with the default retention has every block anyway.
 
 **Rejected.** Only the node's share. The keepers' backups can be older than the newest one, whose pruned entries would then be lost.
@@ -16,4 +18,4 @@ Found by an independent tester (a model), testing the operator's tools.
 
 **Left.** If every node is on `"share"`, an entry that the newest backup has deleted survives only in a keeper's backup, so those must be less than a retention period older.
 
-**Tests.** `TestPrunedEntriesSurviveALossOfEveryDisk`.
+**Tests.** `TestPrunedEntriesSurviveALossOfEveryDisk`, `TestUnreadableChunkFailsNoBackupAndIsFetchedAgain`, `TestUnreadableAddedFileIsOmittedUnlessItsHandlerFails`.

@@ -49,7 +49,11 @@ func (i *Image) WriteArchive(output io.Writer) error {
 		return nil
 	}
 	for _, file := range i.files {
-		if err := writeEntry(file.name, io.NewSectionReader(file, 0, file.sizeBytes), file.sizeBytes); err != nil {
+		content, err := file.openContent()
+		if content != nil {
+			err = writeEntry(file.name, content, file.sizeBytes)
+		}
+		if err != nil {
 			return err
 		}
 	}

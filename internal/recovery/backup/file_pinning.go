@@ -39,7 +39,10 @@ func (i *Image) pinTreeLocked(path string) error {
 		return err
 	}
 	if content := i.filesByInode[getInode(info)]; content != nil {
-		return content.pinLocked()
+		if err := content.pinLocked(); content.handleReadError == nil { // Otherwise its read fails too.
+			return err
+		}
+		return nil
 	} else if !info.IsDir() {
 		return nil
 	}

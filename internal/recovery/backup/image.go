@@ -62,6 +62,8 @@ type fileContent struct {
 	file           *os.File // Nil unless the file is pinned.
 	sizeBytes      int64
 	preservedPages map[int64][]byte // By offset.
+	// handleReadError is that of AddFiles, or nil for a file that the backup needs.
+	handleReadError func(path string, err error) error
 }
 
 // CaptureImage returns an image of the files under directory, without the top-level entries for

@@ -68,7 +68,7 @@ func (n *node) addArchiveFiles(image *backup.Image) error {
 	if err != nil {
 		return fmt.Errorf("list the files of the archive: %w", err)
 	}
-	return image.AddFiles(n.DataDirectory, paths)
+	return image.AddFiles(n.DataDirectory, paths, n.archive.HandleReadError)
 }
 
 // RestoreResult describes a restored backup.

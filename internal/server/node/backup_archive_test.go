@@ -2,8 +2,11 @@ package node
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +66,20 @@ func TestPrunedEntriesSurviveALossOfEveryDisk(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, result.Quarantine)
 	require.NoDirExists(t, filepath.Join(config.DataDirectory, archiveDirectoryName), "the checksums of an unauthenticated chunk prove nothing")
+}
+
+func TestUnreadableChunkFailsNoBackupAndIsFetchedAgain(t *testing.T) {
+	testtier.RequireFull(t)
+	c := startPruningCluster(t, testSignerCount, 1)
+	c.waitForPruning(*c.payWithMemo(0, 1).Position)
+	paths, err := filepath.Glob(filepath.Join(c.nodes[0].config.DataDirectory, archiveDirectoryName, "0*/*[0-9]"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	require.NoError(t, errors.Join(os.Remove(paths[0]), os.Symlink(paths[0], paths[0]))) // Root ignores permissions, but not a loop of links.
+	c.takeBackup(0)
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(paths[0])
+		return err == nil
+	}, 3*testTimeout, 100*time.Millisecond)
+	require.True(t, bytes.Contains(c.takeBackup(0), []byte(filepath.Base(paths[0]))))
 }
