@@ -69,17 +69,15 @@ func (d *downloader) fetchFromParties(ctx context.Context, core ledger.Entry) (_
 			return own, true
 		}
 	}
-	// The core's leaf hash covers the envelope, so the party needs no audit path, which it lacks after a gap in its ledger.
-	request := pageRequest{Range: Range{core.Position, core.Position}, ledgerSize: core.Position}
-	epoch, format := d.Network.GetPeerEpoch(), d.State.GetLogFormat()
-	for _, party := range slices.DeleteFunc(d.listPeers(), func(peer protocol.MemberIndex) bool { return !core.Operation.IsParty(epoch.GetOwner(peer)) }) {
+	epoch := d.Network.GetPeerEpoch()
+	for _, party := range d.listPartyNodes(core) {
 		if _, isResponsive := d.findInventory(party); !isResponsive || time.Since(d.failedAt[party]) < d.mergeDepth {
 			continue
 		}
 		sleepFor(ctx, time.Until(d.pacer.nextRequestAt))
 		requestedAt := time.Now()
-		received, _ := fetchResponse[page](ctx, d.Service, party, typePageRequest, request)
-		if len(received.Entries) == 1 && countWholeEntries(received.Entries) == 1 && received.Entries[0].ComputeLeafHash(format) == core.ComputeLeafHash(format) {
+		received, _ := d.fetchOwnPage(ctx, party, core)
+		if d.isWholeForm(received, core) {
 			d.pacer.recordPage(requestedAt, received.Entries, protocol.GetUplink(d.Peers))
 			d.metrics.downloadedEntries.Inc()
 			core.Operation = received.Entries[0].Operation
@@ -93,6 +91,24 @@ func (d *downloader) fetchFromParties(ctx context.Context, core ledger.Entry) (_
 		}
 	}
 	return core, false
+}
+
+// listPartyNodes returns the other nodes of the parties of entry.
+func (s *Service) listPartyNodes(entry ledger.Entry) []protocol.MemberIndex {
+	epoch := s.Network.GetPeerEpoch()
+	return slices.DeleteFunc(s.listPeers(), func(peer protocol.MemberIndex) bool { return !entry.Operation.IsParty(epoch.GetOwner(peer)) })
+}
+
+// fetchOwnPage returns the result of buildOwnPage at party. The leaf hash of core covers the envelope, so the party needs no
+// audit path, which it lacks after a gap in its ledger.
+func (s *Service) fetchOwnPage(ctx context.Context, party protocol.MemberIndex, core ledger.Entry) (_ page, isReceived bool) {
+	return fetchResponse[page](ctx, s, party, typePageRequest, pageRequest{Range: Range{core.Position, core.Position}, ledgerSize: core.Position})
+}
+
+// isWholeForm reports whether received has only core, with its envelope.
+func (s *Service) isWholeForm(received page, core ledger.Entry) bool {
+	format := s.State.GetLogFormat()
+	return len(received.Entries) == 1 && countWholeEntries(received.Entries) == 1 && received.Entries[0].ComputeLeafHash(format) == core.ComputeLeafHash(format)
 }
 
 // buildOwnPage returns the entry at position from the history of the node's own member, without a proof. It is empty unless that has it whole.

@@ -1,23 +1,51 @@
 package archive
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
+
+func detachEnvelope(entry ledger.Entry) ledger.Entry {
+	entry.Operation = new(*entry.Operation)
+	entry.Operation.DetachMemo()
+	return entry
+}
 
 func TestEnvelopeIsLostOnlyIfEveryNodeThatShouldHaveItLacksIt(t *testing.T) {
 	runClusterTest(t, true, 0, func(t *testing.T, c *testCluster) {
 		c.loseBlocks(1)
 		c.commitBlocks(1)
-		lost, held, node := c.entries[2], c.entries[testBlockEntryCount], c.nodes[7]
-		require.False(t, node.IsEnvelopeLost(lost), "before the first poll")
+		whole, node := c.entries[2], c.nodes[7]
+		lost, isUpgraded := detachEnvelope(whole), true
+		node.ServesOwnEntries = func(protocol.MemberIndex) bool { return isUpgraded }
+		isLost := func(core ledger.Entry) bool {
+			resolved, isResolved := node.ResolveEnvelope(t.Context(), core)
+			return isResolved && resolved.Operation.LacksEnvelope()
+		}
+		require.False(t, isLost(lost), "before the first poll")
 		waitForQuiescence()
-		require.True(t, node.IsEnvelopeLost(lost))
-		require.False(t, node.IsEnvelopeLost(held))
+		resolved, isResolved := node.ResolveEnvelope(t.Context(), lost)
+		require.True(t, isResolved && bytes.Equal(whole.Operation.Memo, resolved.Operation.Memo), "no inventory lists the envelopes in a party's history")
+
+		for _, party := range node.listPartyNodes(lost) {
+			c.rewriters.Store(party, func(sent body) body {
+				if sentPage, isPage := sent.(page); isPage && len(sentPage.Hashes) == 0 {
+					return page{}
+				}
+				return sent
+			})
+		}
+		require.True(t, isLost(lost))
+		require.False(t, isLost(detachEnvelope(c.entries[testBlockEntryCount])), "the keepers claim it")
+		isUpgraded = false
+		require.False(t, isLost(lost), "a party runs release 0.4.0")
+		isUpgraded = true
 
 		keepers := ListKeepers(c.fixture.Genesis, node.Network.GetCurrentEpoch(), 0)
 		isLostWithout := func(members ...protocol.MemberIndex) bool {
@@ -26,7 +54,7 @@ func TestEnvelopeIsLostOnlyIfEveryNodeThatShouldHaveItLacksIt(t *testing.T) {
 				defer c.restartNode(c.nodes[member])
 			}
 			waitForQuiescence()
-			return node.IsEnvelopeLost(lost)
+			return isLost(lost)
 		}
 		var otherSigners []protocol.MemberIndex
 		for member := range node.Self {

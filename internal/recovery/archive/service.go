@@ -28,6 +28,8 @@ type Config struct {
 	Send  func(protocol.Envelope)
 	// IsCatchingUp and IsSpaceCritical suspend the downloads.
 	IsCatchingUp, IsSpaceCritical func() bool
+	// ServesOwnEntries is false for a peer of release 0.4.0, whose response to fetchOwnPage is always empty.
+	ServesOwnEntries func(peer protocol.MemberIndex) bool
 	// ReportCorruption receives an error that shows damage to the state store or the blocks.
 	ReportCorruption func(error)
 	// ScrubStores verifies the checksums of the state store and the blocks. It calls yield between its steps.

@@ -229,7 +229,8 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 	switch {
 	case err != nil:
 	case verdict == slotsConfirmed:
-		err = s.State.FillGapWithLostEnvelopes(page, certificate, s.IsEnvelopeLost)
+		s.resolveEnvelopes(ctx, page.Entries)
+		err = s.State.FillGapWithLostEnvelopes(page, certificate, s.isEnvelopeLost)
 	case verdict >= s.getMinVerdict() && ctx.Err() == nil: // The end of ctx makes holders look silent.
 		err = s.State.FillGapWithDisputedSlots(page, certificate, maxFirstSlot)
 	case verdict == slotsRefuted:
@@ -247,10 +248,12 @@ func (s *Service) addPage(ctx context.Context, gap statestore.Gap, source protoc
 	}
 	if errors.Is(err, statestore.ErrInvalidPage) {
 		s.reportFalsePage(source, err)
+		clear(s.resolvedOperations)
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
 	s.verifiedEntries.Add(float64(entryCount))
+	clear(s.resolvedOperations)
 	return true, nil
 }

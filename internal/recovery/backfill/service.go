@@ -45,8 +45,8 @@ type Config struct {
 	Archive *archive.Store
 	// ListArchivingPeers, unless nil, returns the peers that claim the entry at position with its envelope.
 	ListArchivingPeers func(position uint64) []protocol.MemberIndex
-	// IsEnvelopeLost, unless nil, is that of archive.Service.
-	IsEnvelopeLost func(ledger.Entry) bool
+	// ResolveEnvelope, unless nil, is that of archive.Service.
+	ResolveEnvelope func(context.Context, ledger.Entry) (_ ledger.Entry, isResolved bool)
 	// Peers, unless nil, spares the recovery of the member's entries the timeouts of disconnected peers.
 	Peers protocol.PeerView
 	// IsStateUnconfirmed, unless nil, is that of snapshot.Service.
@@ -80,6 +80,8 @@ type Service struct {
 	roundCount          int // Of the rounds that had a certificate.
 	lastStagingRound    int // The last that staged a new entry, or 0.
 	isAskedForUncounted map[protocol.MemberIndex]bool
+	// resolvedOperations has the results of ResolveEnvelope since the last added page, which can take several rounds.
+	resolvedOperations map[entryKey]*protocol.Operation
 
 	// GetStatus reads these.
 	missingOwnCount  atomic.Int64
@@ -110,11 +112,12 @@ func NewService(config Config) *Service {
 	return &Service{
 		Config: config, requests: fairqueue.New[peerRequest](maxPeerRequestCount),
 		openRequests: map[uint64]openRequest{}, auditPathSemaphore: make(chan struct{}, 1), isAskedForUncounted: map[protocol.MemberIndex]bool{},
-		verifiedEntries: newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
-		falseResponses:  newCounter("false_responses_total", "Pages that failed verification, or whose times the other holders did not confirm."),
-		incompletePages: newCounter("incomplete_pages_total", "Pages that lacked the envelope of one of the member's memos."),
-		droppedRequests: newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),
-		servedBytes:     newCounter("served_bytes_total", "Backfill data sent to peers."),
+		resolvedOperations: map[entryKey]*protocol.Operation{},
+		verifiedEntries:    newCounter("entries_total", "Ledger entries that were verified and searched for the member's own."),
+		falseResponses:     newCounter("false_responses_total", "Pages that failed verification, or whose times the other holders did not confirm."),
+		incompletePages:    newCounter("incomplete_pages_total", "Pages that lacked the envelope of one of the member's memos."),
+		droppedRequests:    newCounter("dropped_requests_total", "Peers' requests beyond the serving queue's limits."),
+		servedBytes:        newCounter("served_bytes_total", "Backfill data sent to peers."),
 	}
 }
 

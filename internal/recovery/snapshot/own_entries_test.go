@@ -96,8 +96,8 @@ type recovery struct {
 	// alter, unless nil, changes a response of the source with the given index.
 	alter    func(sourceIndex int, source *statestore.Store, response *backfill.Response)
 	duration time.Duration // Zero selects an hour.
-	// isEnvelopeLost is that of backfill.Config.
-	isEnvelopeLost func(ledger.Entry) bool
+	// resolveEnvelope is that of backfill.Config.
+	resolveEnvelope func(context.Context, ledger.Entry) (ledger.Entry, bool)
 
 	mutex                  sync.Mutex
 	ownCount, foreignCount int
@@ -128,7 +128,7 @@ func (r *recovery) run(t *testing.T, joiner *testNode, sources ...*testNode) *re
 		services[source.Self] = service
 		servers.Go(func() { require.NoError(t, service.RunServer(ctx)) })
 	}
-	client = backfill.NewService(backfill.Config{Network: joiner.Network, Self: joiner.Self, State: joiner.State, Logger: joiner.Logger, IsEnvelopeLost: r.isEnvelopeLost, Send: func(envelope protocol.Envelope) {
+	client = backfill.NewService(backfill.Config{Network: joiner.Network, Self: joiner.Self, State: joiner.State, Logger: joiner.Logger, ResolveEnvelope: r.resolveEnvelope, Send: func(envelope protocol.Envelope) {
 		for _, recipient := range envelope.Recipients {
 			if service := services[recipient]; service != nil {
 				require.NoError(t, service.HandleFrame(joiner.Self, envelope.Message.GetType(), envelope.Message.AppendTo(nil)))

@@ -35,6 +35,7 @@ func (n *node) openArchive() {
 		Store: store, KeepsOnlyShare: n.KeepsOnlyArchiveShare, Self: n.self, Registerer: n.registry,
 		IsCatchingUp:    func() bool { return n.GetStatus().State == client.NodeSyncing },
 		IsSpaceCritical: n.disk.IsSpaceCritical, ReportCorruption: n.reportReadError, ScrubStores: n.scrubStores,
+		ServesOwnEntries: func(peer protocol.MemberIndex) bool { return n.isAvailable(peer, protocol.Version5) },
 	})
 }
 
