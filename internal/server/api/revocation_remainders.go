@@ -35,7 +35,7 @@ func (s *submissionService) endRemainders(ctx context.Context, name string) erro
 	var gapErr error
 	waitUntil(ctx, revocationTimeout, func() bool {
 		gap, gapErr = s.Tokens.FindRecordGap(s.getTokenLedger(), name, requestTime, nodeRemovalTime, coverageTime)
-		return gapErr != nil || !gap.AwaitsPeer || !s.mayPayFrom(gap.ApprovalsEndTime)
+		return gapErr != nil || ((!gap.AwaitsPeer || !s.mayPayFrom(gap.ApprovalsEndTime)) && (!gap.AwaitsPeerTokens || !s.mayPayFrom(gap.DescendantsEndTime)))
 	})
 	remainders, err := s.endApprovedPayments(ctx, tokens, requestTime, coverageTime)
 	if err = cmp.Or(gapErr, err); err != nil {
@@ -95,6 +95,8 @@ func (s *submissionService) describeRecordGap(gap tokenstore.RecordGap) []string
 	subject := "any token that it created or payment that it approved and that a new or restored tokens directory lacks, or that only a removed node recorded"
 	if gap.AwaitsPeer {
 		subject = "any payment that it approved at another node of the member, unless that node runs this release and responds"
+	} else if gap.AwaitsPeerTokens && s.mayPayFrom(gap.DescendantsEndTime) {
+		return []string{"any token that it created under release 0.4.0 at another node of the member, until that node responds or the payment key is revoked"}
 	}
 	return []string{fmt.Sprintf("%s, until %s or the revocation of the payment key",
 		subject, time.UnixMilli(endTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs).UTC().Format(time.RFC3339Nano))}

@@ -139,6 +139,7 @@ func (s *server) revokeToken(writer http.ResponseWriter, request *http.Request) 
 
 // completeRevocation returns nil once nothing can pay that the tokens of a revocation of name have requested, approved or created.
 func (s *server) completeRevocation(ctx context.Context, name string) error {
+	knownCount := len(s.Tokens.ListAffectedTokens(name))
 	descendantsErr := s.revokeUnstatedDescendants(ctx, name)
 	if err := cmp.Or(s.publishRevocation(ctx, name), descendantsErr); err != nil {
 		return err
@@ -146,7 +147,11 @@ func (s *server) completeRevocation(ctx context.Context, name string) error {
 	if err := cmp.Or(s.checkFencesAreActive(name), s.checkVersion3OperationsEnded(name)); err != nil {
 		return err
 	}
-	return s.endRemainders(ctx, name)
+	if err := s.endRemainders(ctx, name); err != nil || s.Network.Configuration.IsVersion5() || len(s.Tokens.ListAffectedTokens(name)) == knownCount {
+		return err
+	}
+	return newRefusal(http.StatusServiceUnavailable, client.CodeUnavailable,
+		"token %q is revoked, but another node of the member has meanwhile sent a token whose payments may have no fence yet; repeat the request", name)
 }
 
 // revokeUnknownName revokes name on the ledger, because another node or a lost tokens directory can have had its token.

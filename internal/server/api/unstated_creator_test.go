@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
@@ -68,4 +70,60 @@ func TestRevocationAtANodeWithAGapSucceedsAfterManyRepeats(t *testing.T) {
 	for index := range repeatCount {
 		require.NoError(t, getError(node.Client.RevokeToken(t.Context(), "operator")), "request %d", index)
 	}
+}
+
+func TestVersion4RevocationFailsWhileANodeOfRelease4MayHaveAnUnknownDescendant(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	ledger, ctx := newVersion4LedgerWithSecondary(t), t.Context()
+	revoking, released := ledger.Nodes[0], ledger.Nodes[1]
+	revoking.Tokens.ConfirmTime()
+	ledger.StartFinalizingWithHeartbeat()
+	sendTokens := func() { // Release 0.4.0 sends no report.
+		part := creatorHashPattern.ReplaceAll(must(released.Tokens.ExportStateWhileBehind())[0], nil)
+		require.NoError(t, revoking.Tokens.ImportState(ledger.GetNetwork().GetCurrentEpoch().ListIdentityKeys(0)[1], part))
+	}
+	stolen := released.Tokens.FindToken(connectWithToken(t, released, clerkRequest).Token)
+	sendTokens()
+	child := must(released.Tokens.CreateToken(stolen, client.TokenRequest{Name: "child", Scopes: clerkRequest.Scopes}, nil, 0))
+	offer := newOffer("")
+	offer.CounterLeg = must(connectWithSecret(released, child.Secret).SignCounterLeg(ctx, offer))
+	revokeToken := func() error { return getError(revoking.Client.RevokeToken(ctx, "clerk")) }
+	require.ErrorContains(t, revokeToken(), "another node of the member")
+
+	sentAt := time.Time{}
+	require.NoError(t, runInBackground(func() error {
+		if revokeToken() == nil { // A request during which the child arrives asks for a repeat.
+			return nil
+		}
+		return revokeToken()
+	}, func() {
+		if time.Since(sentAt) > time.Second {
+			sendTokens()
+			sentAt = time.Now()
+		}
+	}))
+	require.True(t, revoking.GetStore().GetHead().Records.IsFenced(0, released.Tokens.FindToken(child.Secret).GetCredential()))
+}
+
+func TestVersion4RevocationFailsWhileADescendantAtARemovedNodeCanPay(t *testing.T) {
+	t.Parallel()
+	ledger := newVersion4LedgerWithSecondary(t)
+	revoking, removed := ledger.Nodes[0], ledger.Nodes[1]
+	revoking.Tokens.ConfirmTime()
+	connectWithToken(t, removed, clerkRequest)
+	ledger.SendTokens(removed, revoking)
+	action := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{RemoveSecondary: 1}}
+	removal := must(governanceSender{t, ledger, revoking}.fetchState().SignAction(protocoltest.GetSigner(0, "administration"), action))
+	ledger.CommitDelayedBatches([]*protocol.Batch{must(protocol.DecodeBatch(removal.Encoded))})
+	revokeToken := func() error {
+		result := make(chan error, 1)
+		go func() { result <- getError(revoking.Client.RevokeToken(t.Context(), "clerk")) }()
+		ledger.FinalizeUntil("the revocation", func() bool { return len(result) > 0 })
+		return <-result
+	}
+	require.ErrorContains(t, revokeToken(), "only a removed node recorded")
+	ledger.AdvanceTime(time.Hour + 4*protocol.MaxFinalityLag)
+	ledger.CommitOperations()
+	require.NoError(t, revokeToken())
 }

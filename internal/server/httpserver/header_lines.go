@@ -19,6 +19,8 @@ import (
 const (
 	// maxHeaderLineCount exceeds the number of fields that the API accepts, so that its handler refuses a request near that limit.
 	maxHeaderLineCount = 160
+	// maxHeaderReadSizeBytes bounds the lines that net/http gets beyond that limit.
+	maxHeaderReadSizeBytes = 1 << 10
 	// refusalLingerDuration lets the client read the refusal before the unread rest of its request resets the connection.
 	refusalLingerDuration = 500 * time.Millisecond
 )
@@ -42,8 +44,14 @@ func (c *headerLineCounter) beginHeader() {
 	c.isComplete.Store(false)
 }
 
-// countLines takes the result of a read, and reports whether the header is within maxHeaderLineCount.
-func (c *headerLineCounter) countLines(data []byte) (isWithinLimit bool) {
+// isAboveLimit applies when net/http asks for more input. If the last read has completed a pipelined header, and the lines were
+// those of its body, the handler has begun by then.
+func (c *headerLineCounter) isAboveLimit() bool {
+	return !c.isComplete.Load() && c.lineCount > maxHeaderLineCount
+}
+
+// countLines takes the result of a read.
+func (c *headerLineCounter) countLines(data []byte) {
 	for hasLineEnd := true; hasLineEnd && !c.isComplete.Load(); {
 		var text []byte
 		text, data, hasLineEnd = bytes.Cut(data, []byte("\n"))
@@ -51,14 +59,11 @@ func (c *headerLineCounter) countLines(data []byte) (isWithinLimit bool) {
 		switch {
 		case !hasLineEnd:
 		case c.hasLineText:
-			if c.lineCount, c.hasLineText = c.lineCount+1, false; c.lineCount > maxHeaderLineCount {
-				return false
-			}
+			c.lineCount, c.hasLineText = c.lineCount+1, false
 		case c.lineCount > 0: // net/http skips an empty line before a request.
 			c.isComplete.Store(true)
 		}
 	}
-	return true
 }
 
 // refuseHeader sends the 431 of a header above maxHeaderLineCount. Its errors mean that the client is gone or does not read.

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -42,5 +43,25 @@ func TestUnfinishedHeaderIsRefusedOnceItHasTooManyLines(t *testing.T) {
 			require.Equal(t, http.StatusOK, sendRequest(request))
 		}
 		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, sendRequest("\r\nGET / HTTP/1.1\r\nHost: node\r\n"+strings.Repeat("A:\n", 300)))
+	}
+}
+
+func TestBodyOfAPipelinedRequestIsNotCountedAsItsHeader(t *testing.T) {
+	t.Parallel()
+	address, _, _ := startServer(t, false)
+	body := strings.Repeat("a\n", 2000)
+	header := fmt.Sprintf("POST / HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n", len(body))
+	for _, readSizeBytes := range []int{1 << 10, 4 << 10} {
+		for offset := range 40 { // The end of the second header passes the end of a read.
+			const template = "GET / HTTP/1.1\r\nHost: node\r\nPadding: %s\r\n\r\n"
+			first := fmt.Sprintf(template, strings.Repeat("a", readSizeBytes+offset-len(template)-len(header)))
+			connection, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			_, err = io.WriteString(connection, first+header+body+"GET / HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")
+			require.NoError(t, err)
+			responses, err := io.ReadAll(connection)
+			require.NoError(t, errors.Join(err, connection.Close()))
+			require.Equal(t, 3, strings.Count(string(responses), "200 OK"), "offset %d: %s", readSizeBytes+offset, responses)
+		}
 	}
 }

@@ -75,14 +75,19 @@ func (s *session) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
+	if s.headerLines.isAboveLimit() && !s.isRefused {
+		s.isRefused = true
+		s.refuseHeader()
+	}
 	if s.isRefused {
 		return 0, errHeaderRefused
 	}
+	if s.streams.isHTTP1 && !s.headerLines.isComplete.Load() {
+		buffer = buffer[:min(len(buffer), maxHeaderReadSizeBytes)]
+	}
 	sizeBytes, err := s.streams.readFrames(s.plaintextConnection, buffer)
-	if s.streams.isHTTP1 && !s.headerLines.countLines(buffer[:sizeBytes]) {
-		s.isRefused = true
-		s.refuseHeader()
-		return 0, errHeaderRefused
+	if s.streams.isHTTP1 {
+		s.headerLines.countLines(buffer[:sizeBytes])
 	}
 	if errors.Is(err, errUnhandledStreams) {
 		s.connection.table.evictions.Inc()

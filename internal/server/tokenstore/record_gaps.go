@@ -10,7 +10,7 @@ import (
 )
 
 // Before protocol version 5, a revocation ends only the descendants and approvals of which the node has a record. The creation of a
-// descendant waits for every node, so any one intact store has it. An approval does not, so only all stores together have those.
+// descendant waits for every node, so any one intact store has it, unless release 0.4.0 has created it. An approval does not, so only all stores together have those.
 // See journal/bugs/returning-secondary-hides-forgotten-approval.md.
 
 // storeReport is the last part of an ExportState that has all approvals of its sender.
@@ -48,6 +48,8 @@ type RecordGap struct {
 	DescendantsEndTime, ApprovalsEndTime time.Time
 	// AwaitsPeer is set if ApprovalsEndTime results from another node that has not sent its approvals.
 	AwaitsPeer bool
+	// AwaitsPeerTokens is set if DescendantsEndTime results from another node that may have run release 0.4.0, and has not sent its tokens.
+	AwaitsPeerTokens bool
 	// hasApprover is set if one of the tokens can approve. The record of an approval expires, but its transfer can stay reserved.
 	hasApprover bool
 }
@@ -67,9 +69,24 @@ func (s *Store) FindRecordGap(ledger Ledger, name string, requestTime, nodeRemov
 	canApprove := func(token *Token) bool { return token.HasScope(client.ScopeApprove) }
 	gap.hasApprover = !selectEndTime(maxEndTime, canApprove).IsZero()
 	ownTime, peerTimes, hasAllReports := s.listRestoreTimes(requestTime)
-	gap.DescendantsEndTime = selectEndTime(slices.MinFunc(append(peerTimes, ownTime), time.Time.Compare), func(token *Token) bool {
-		return !token.isFromThisRun.Load() && token.HasScope(client.ScopeOperate) && (token.HasScope(client.ScopeSubmit) || canApprove(token))
+	canCreatePayer := func(token *Token) bool {
+		return token.HasScope(client.ScopeOperate) && (token.HasScope(client.ScopeSubmit) || canApprove(token))
+	}
+	descendantsEndTime := slices.MinFunc(append(peerTimes, ownTime), time.Time.Compare)
+	if endTime := nodeRemovalTime.Add(protocol.MaxFinalityLag); !nodeRemovalTime.IsZero() && endTime.After(descendantsEndTime) { // That node may have run release 0.4.0.
+		descendantsEndTime = endTime
+	}
+	gap.DescendantsEndTime = selectEndTime(descendantsEndTime, func(token *Token) bool {
+		return !token.isFromThisRun.Load() && canCreatePayer(token)
 	})
+	if isUnknown, wasHeard := s.mayLackTokensOfRelease4(requestTime); isUnknown { // Such a node honors a descendant until it gets that one's revocation.
+		endTime := selectEndTime(s.config.GetTime().Add(protocol.MaxFinalityLag), func(token *Token) bool {
+			return (wasHeard || !token.isFromThisRun.Load()) && canCreatePayer(token)
+		})
+		if gap.AwaitsPeerTokens = endTime.After(gap.DescendantsEndTime); gap.AwaitsPeerTokens {
+			gap.DescendantsEndTime = endTime
+		}
+	}
 	endTimes := []time.Time{selectEndTime(ownTime, func(token *Token) bool { return !token.isFromThisRun.Load() && canApprove(token) })}
 	for _, peerTime := range peerTimes {
 		endTimes = append(endTimes, selectEndTime(peerTime, canApprove))
@@ -103,6 +120,24 @@ func (s *Store) listRestoreTimes(since time.Time) (ownTime time.Time, peerTimes 
 	}
 	hasAllReports = s.holdsForEveryPeer(func(peer protocol.PublicKey) bool { return !s.peerReports[peer].completionTime.Before(since) })
 	return cmp.Or(s.getRestoreTimeLocked(), s.config.GetTime()), peerTimes, hasAllReports
+}
+
+// mayLackTokensOfRelease4 reports whether another node has sent neither a storeReport since this one started, nor its tokens from since on.
+// wasHeard is set if such a node has sent anything.
+func (s *Store) mayLackTokensOfRelease4(since time.Time) (isUnknown, wasHeard bool) {
+	const exportDuration = 200 * time.Millisecond // Without a report, only a pause shows the last part.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.IsShared() {
+		return false, false
+	}
+	for _, peer := range s.config.ListPeers() {
+		importTime := s.importTimes[peer]
+		if s.peerReports[peer].completionTime.IsZero() && (importTime.Before(since) || s.config.GetTime().Sub(importTime) < exportDuration) {
+			isUnknown, wasHeard = true, wasHeard || !importTime.IsZero()
+		}
+	}
+	return isUnknown, wasHeard
 }
 
 // findLastRevocationTime returns the time of the last entry that revokes one of tokens, or zero if one of them has none.
