@@ -16,7 +16,9 @@ func (s *Store) ListFilePaths() ([]string, error) {
 				continue
 			}
 			files, err := directory.listFiles(part.First, "")
-			if err != nil {
+			if isDamage(err) {
+				s.Logger.Warn("the backup omits an unreadable segment of the archive", "error", err)
+			} else if err != nil {
 				return nil, err
 			}
 			for _, file := range files {
