@@ -27,9 +27,8 @@ func (s *queryService) resolveCursor(ctx context.Context, field, text string) (m
 		return cursor, newFieldProblem(http.StatusUnprocessableEntity, field, "%.70q belongs to another ledger; the IDs of this one end in %s", text, ledgerID)
 	}
 	err := s.waitForCursor(ctx, field, cursor)
-	if cursor.LedgerID = ledgerID; s.isRemoved() {
-		cursor.ExpiryTags = filterExpiryTags(memberevent.ParseExpiryTags(text))
-	}
+	// Any node keeps the tags, because the stream can return to the nodes that set them.
+	cursor.LedgerID, cursor.ExpiryTags = ledgerID, filterExpiryTags(memberevent.ParseExpiryTags(text))
 	return cursor, err
 }
 

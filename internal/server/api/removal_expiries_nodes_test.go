@@ -60,3 +60,15 @@ func TestKnownIssueExpiryOfAnIDAtTwoRemovedNodesIsRepeated(t *testing.T) {
 	t.Parallel()
 	testtier.RequireKnownIssue(t, "expiry-at-two-removed-nodes-repeats", readRemovalExpiries(t, [2]string{"12", "23"}, 0, 0, 1) == "122")
 }
+
+func TestAnotherMembersNodeKeepsTheExpiryTagsOfACursor(t *testing.T) {
+	t.Parallel()
+	testLedger := apitest.NewLedger(t, 2)
+	testLedger.CommitOperations(protocoltest.NewTransfer(1, 0, 1, 5, 0))
+	const tags = "-971323252755030693"
+	for event, err := range testLedger.Nodes[1].Client.StreamEvents(t.Context(), client.EventQuery{Cursor: "0" + tags, Member: "member-000"}) {
+		require.NoError(t, err)
+		require.True(t, strings.HasPrefix(event.Cursor, "1"+tags+"-"), event.Cursor)
+		break
+	}
+}
