@@ -10,6 +10,9 @@
 
 **Limit.** The archive still does not copy these entries. Once a third of the signers or fewer hold them, only a node that has them can export the ledger. Fewer witnesses would let liars move entries in time, and a ledger page cannot mark a time as disputed.
 
-**Cost.** Each such page is fetched from over a third of the signers.
+**First attempt.** It asked a third of the signers at a time, and waited for each round. A second tester (a model) showed that one stopped signer then cost 10 s per page, and that too few running ones gave a permanent 410.
+It now asks all at once, ends at the first agreement, and gives 503 if silent signers could complete one.
+
+**Cost.** Each such page is fetched from every signer.
 
 **Test.** `TestEntriesOfVersion1AreFetchedWithTheTimesThatAThirdOfTheSignersConfirm` fails without the fix. The tester's script passes.

@@ -371,8 +371,12 @@ func (s *Store) findKnownRoot(end uint64) (ledgerSize uint64, root protocol.Hash
 // fetchPage returns the response of source to request, and whether that has entries and gives root.
 func (s *Service) fetchPage(ctx context.Context, source protocol.MemberIndex, request pageRequest, root protocol.Hash) (_ page, isValid bool) {
 	received, _ := fetchResponse[page](ctx, s, source, typePageRequest, request)
+	return received, s.isValidPage(received, source, request, root)
+}
+
+func (s *Service) isValidPage(received page, source protocol.MemberIndex, request pageRequest, root protocol.Hash) bool {
 	if len(received.Entries) == 0 {
-		return received, false
+		return false
 	}
 	err := verifyPage(received.ProvenPage, s.State.GetLogFormat(), request.First, request.ledgerSize, root)
 	if count := uint64(len(received.Entries)); count > request.End-request.First || (!request.isCore && countWholeEntries(received.Entries) < len(received.Entries)) {
@@ -382,5 +386,5 @@ func (s *Service) fetchPage(ctx context.Context, source protocol.MemberIndex, re
 		s.metrics.falseResponses.Inc()
 		s.Logger.Warn("a page of the archive failed verification", "peer", s.Network.GetPeerEpoch().Members[source].Name, "error", err)
 	}
-	return received, err == nil
+	return err == nil
 }

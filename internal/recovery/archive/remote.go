@@ -131,7 +131,7 @@ func (s *Service) fetchProvenEntries(ctx context.Context, first, end uint64) ([]
 	}
 	request := pageRequest{Range: Range{first, end}, ledgerSize: ledgerSize, isCore: true}
 	if first < s.State.GetLogFormat().UntimedEntryCount {
-		return s.fetchUntimedEntries(ctx, request, root), ctx.Err()
+		return s.fetchUntimedEntries(ctx, request, root)
 	}
 	received, isFound := s.fetchFromHolders(ctx, request, root)
 	if !isFound {

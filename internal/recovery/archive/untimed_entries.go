@@ -1,49 +1,64 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
 // fetchUntimedEntries returns the first entries of request, which protocol version 1 executed. root does not cover their slots,
-// so it returns only those on which more than a third of the signers agree, and asks no more of them than that needs.
-func (s *Service) fetchUntimedEntries(ctx context.Context, request pageRequest, root protocol.Hash) (agreed []ledger.Entry) {
+// so it returns only those on which more than a third of the signers agree. The error is ErrKeepersUnavailable if silent
+// signers could complete that agreement.
+func (s *Service) fetchUntimedEntries(ctx context.Context, request pageRequest, root protocol.Hash) ([]ledger.Entry, error) {
 	select {
 	case s.remoteReads <- struct{}{}:
 		defer func() { <-s.remoteReads }()
 	case <-ctx.Done():
-		return nil
+		return nil, ctx.Err()
+	}
+	type response struct {
+		entries  []ledger.Entry
+		isSilent bool
 	}
 	signers := s.Network.GetCurrentEpoch().Signers
 	requiredCount := len(signers)/3 + 1
 	sources := slices.DeleteFunc(slices.Clone(signers), func(signer protocol.MemberIndex) bool { return signer == s.Self })
-	rand.Shuffle(len(sources), func(a, b int) { sources[a], sources[b] = sources[b], sources[a] })
+	requestContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	responses := make(chan response, len(sources))
+	for _, source := range sources {
+		go func() {
+			received, isReceived := fetchResponse[page](requestContext, s, source, typePageRequest, request)
+			if !s.isValidPage(received, source, request, root) {
+				received = page{}
+			}
+			responses <- response{received.Entries, !isReceived}
+		}()
+	}
 	var pages [][]ledger.Entry
-	var mutex sync.Mutex
-	for round := range slices.Chunk(sources, requiredCount) {
-		var group sync.WaitGroup
-		for _, source := range round {
-			group.Go(func() {
-				if received, isValid := s.fetchPage(ctx, source, request, root); isValid {
-					mutex.Lock()
-					defer mutex.Unlock()
-					pages = append(pages, received.Entries)
-				}
+	silentCount := 0
+	for range sources {
+		if received := <-responses; received.isSilent {
+			silentCount++
+		} else if len(received.entries) > 0 {
+			pages = append(pages, received.entries)
+			// One of these pages is honest, so a liar's short one does not shorten the result.
+			equalPages := slices.DeleteFunc(slices.Clone(pages), func(other []ledger.Entry) bool {
+				return !slices.EqualFunc(other, received.entries, func(a, b ledger.Entry) bool { return a.Slot == b.Slot })
 			})
-		}
-		group.Wait()
-		agreed = selectAgreedPrefix(pages, requiredCount)
-		// A liar's short page must not shorten the result.
-		if len(agreed) > 0 && !slices.ContainsFunc(pages, func(entries []ledger.Entry) bool { return len(entries) > len(agreed) }) {
-			break
+			if len(equalPages) == requiredCount {
+				return received.entries, nil
+			}
 		}
 	}
-	return agreed
+	agreed := selectAgreedPrefix(pages, requiredCount)
+	if len(agreed) == 0 && silentCount > 0 && len(pages)+silentCount >= requiredCount {
+		return nil, cmp.Or(ctx.Err(), ErrKeepersUnavailable)
+	}
+	return agreed, ctx.Err()
 }
 
 // selectAgreedPrefix returns the longest prefix whose slots are equal in requiredCount of pages.

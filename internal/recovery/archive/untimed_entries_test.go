@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -40,18 +41,33 @@ func TestEntriesOfVersion1AreFetchedWithTheTimesThatAThirdOfTheSignersConfirm(t 
 			return sent
 		})
 		waitForQuiescence()
-		for range 20 { // The signers are asked in a random order.
+		for range 20 { // The responses arrive in any order.
 			actual, err := reader.FetchEntries(t.Context(), 0, entryCount)
 			require.NoError(t, err)
 			require.Equal(t, encodeEntries(c.entries, ledger.AppendEntry), encodeEntries(actual, ledger.AppendEntry))
 		}
 
-		c.nodes[2].stop()
 		c.nodes[3].stop()
+		startTime := time.Now()
+		for range 20 {
+			actual, err := reader.FetchEntries(t.Context(), 0, entryCount)
+			require.NoError(t, err)
+			require.Len(t, actual, entryCount)
+		}
+		require.Less(t, time.Since(startTime), reader.responseTimeout)
+
+		c.nodes[2].stop()
 		actual, err := reader.FetchEntries(t.Context(), 0, entryCount)
 		require.NoError(t, err)
 		require.Len(t, actual, 1, "only the first time has two witnesses")
 		c.nodes[1].stop()
+		_, err = reader.FetchEntries(t.Context(), 0, entryCount)
+		require.ErrorIs(t, err, ErrKeepersUnavailable)
+		for _, signer := range c.nodes[1:testSignerCount] {
+			c.restartNode(signer)
+			require.NoError(t, c.pruneNode(signer))
+			c.removeArchive(signer)
+		}
 		_, err = reader.FetchEntries(t.Context(), 0, entryCount)
 		require.True(t, statestore.IsPruned(err), "error %v", err)
 	})
