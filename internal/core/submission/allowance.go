@@ -43,6 +43,10 @@ const (
 	// rate, which is limited only once the checkpoint is older than maxUnconfirmedLag. Attacks on large transfers cause less.
 	confirmationTime  = 2 * time.Second
 	maxUnconfirmedLag = 7 * time.Second
+	// Large transfers can overload machines within the required rate. New checkpoints that are older than maxCommitLag for
+	// minCommitLagTime confirm that. An attack or a stall delays a checkpoint, but the next one is then recent.
+	maxCommitLag     = 5500 * time.Millisecond
+	minCommitLagTime = time.Second
 	// maxCorrectionFactor bounds estimateTotal, because the other members may not share the node's step.
 	maxCorrectionFactor = 3
 
@@ -83,6 +87,18 @@ type admissionWindow struct {
 	// isConfirmed is set once honest producers' blocks have shown the current overload, which began at startedAt.
 	isConfirmed bool
 	startedAt   time.Time
+	// Every commit from laggingSince to finalizedAt exceeded maxCommitLag. It is zero if the latest did not.
+	laggingSince time.Time
+}
+
+// recordCommitLag takes the age of a new checkpoint, and reports whether the lag has lasted for minCommitLagTime.
+func (w *admissionWindow) recordCommitLag(now time.Time, finalAge time.Duration) bool {
+	if finalAge <= maxCommitLag {
+		w.laggingSince = time.Time{}
+	} else if w.laggingSince.IsZero() {
+		w.laggingSince = now
+	}
+	return !w.laggingSince.IsZero() && now.Sub(w.laggingSince) >= minCommitLagTime
 }
 
 func (w *admissionWindow) updateAverages(now time.Time, finalizedCost float64, isBaseline bool) {
@@ -142,6 +158,7 @@ func (r *Router) updateAllowance(now time.Time) {
 	allowance.WindowUsage = getUsage(backlog, load)
 	// While finality keeps up, resent operations have only met a slow producer, and do not stand for other members'.
 	finalAge := now.Sub(r.config.Network.GetSlotTime(r.final.Slot))
+	hasLastingLag := finalizedCost > 0 && window.recordCommitLag(now, finalAge)
 	if !wasOverloaded && allowance.WindowUsage > 1 && finalAge < baseLatency+queueTime/2 {
 		allowance.WindowUsage = getUsage(estimateTotal(visibleBacklog, r.getPendingCost()-r.getResentCost(), ownShare), load)
 	}
@@ -165,8 +182,11 @@ func (r *Router) updateAllowance(now time.Time) {
 	if r.links.isSaturated {
 		allowance.CostPerSecond = r.limitToOwnBacklog(now, allowance.CostPerSecond, windowSeconds)
 	}
-	const meanTransferBytes = 500 // The required rate confirms no overload, whatever the size of its transfers.
-	window.isConfirmed = window.isConfirmed || r.links.isSaturated || r.getTrimmedLoad(meanTransferBytes) > minCapacity
+	const meanTransferBytes = 500 // The required rate alone confirms no overload, whatever the size of its transfers.
+	const largeTransferFactor = 1.5
+	cappedLoad := r.getTrimmedLoad(meanTransferBytes)
+	window.isConfirmed = window.isConfirmed || r.links.isSaturated || cappedLoad > minCapacity ||
+		(hasLastingLag && r.getTrimmedLoad(protocol.MaxBatchSizeBytes) > largeTransferFactor*cappedLoad)
 	if !window.isConfirmed {
 		allowance.CostPerSecond = max(allowance.CostPerSecond, baselineFactor*window.baseline)
 		if now.Sub(window.startedAt) > confirmationTime && finalAge < maxUnconfirmedLag {
