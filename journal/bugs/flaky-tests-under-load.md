@@ -14,3 +14,9 @@ A wrong guess for the second: the node had waited out `decisionTimeout`. The fai
 
 `TestPendingMessageWithARemovedUETRIsPaidOnce` expected `AM05` for the second of two equal messages at two nodes, and once got `ACSC`. That looked like a double payment. In 3,200 runs on starved cores it happened 81 times, and each time the first message had `AM05`: its node had signed later.
 The test now reads both outcomes, and requires one payment and one `AM05`.
+
+## Recovery from one node's history
+
+`TestOverriddenSignersFinalizeNothingBelowABackupOfALaterEpoch` failed in 2 of 44 runs, because a signer lacked the payment after the harness's general timeout of 20 s.
+In 69 further runs the signer had it after 8 to 24 s, with a median of 15 s; commit 7a472eb5 took 9 to 26 s in 42. None stalled. The signers fetch two epochs from one of four peers, which they poll at random. Why the shortest run takes 8 s was not traced.
+No promise bounds a recovery from backups, so that step now waits up to 2 minutes. The assertions are unchanged.

@@ -161,6 +161,13 @@ func TestOverriddenSignersFinalizeNothingBelowABackupOfALaterEpoch(t *testing.T)
 	})
 	c.nodes = all
 	servesHistory.Store(true)
+	// The signers poll random peers for history that one node has, which takes about 15 s and can exceed testTimeout.
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+			status, err := node.GetStatus(t.Context())
+			return err != nil || status.Checkpoint.LedgerSize <= *paid.Position
+		})
+	}, 6*testTimeout, 50*time.Millisecond)
 	c.requireMemo(c.nodes[2], paid, paid.Memo)
 	c.waitUntilReady()
 	require.Greater(t, *c.payWithMemo(1, 2).Position, *paid.Position)
