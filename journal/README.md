@@ -264,6 +264,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Leads on release 0.4.0](reviews/leads-on-release-0-4-0.md): unconfirmed leads, what held, and the bugs that need protocol version 5. *Release 0.4.0.*
 - [Review of the restored tests](reviews/restored-tests.md): which weakened tests are as strict as before.
 - [Leads around protocol version 5](reviews/leads-on-version-5.md): what held, and the untried leads.
+- The other places with each reported mistake, case by case: [storage](reviews/same-mistake-cases-of-storage.md), [payments](reviews/same-mistake-cases-of-payments.md), [old IDs and answers](reviews/same-mistake-cases-of-old-ids-and-answers.md), [stalls](reviews/same-mistake-cases-of-stalls.md), [tokens and clients](reviews/same-mistake-cases-of-tokens-and-clients.md).
 
 ## Bugs
 
@@ -280,12 +281,9 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [An offer that expired unused stayed charged](bugs/daily-limit-overcharges.md): open, or partly fixed.
 - [A false total lets returns exceed their transfer](bugs/evicted-total-permits-excess-return.md): open, or partly fixed.
 - [Lying signers hold most producers](bugs/lying-signers-hold-most-producers.md): open, or partly fixed.
-- [The runbook forked the ledger below a subscriber's newest backup](bugs/newest-backup-of-subscriber-is-lost.md): open, or partly fixed.
 - [The client took its own large request for a lagging node](bugs/own-upload-looks-like-lag.md): open, or partly fixed.
 - [Without a payment key, a transfer stays pending](bugs/pending-without-payment-key.md): open, or partly fixed.
-- [A removed machine revoked the member's tokens at a node that was behind](bugs/removed-machine-reaches-lagging-node.md): open, or partly fixed.
 - [After a lost disk, signed offers could not be listed](bugs/signed-offers-are-not-recoverable.md): open, or partly fixed.
-- [With a secondary node, a large request through nginx never completes on a slow link](bugs/slow-upload-through-nginx.md): open, or partly fixed.
 - [Headers, unread bodies and earlier rows exhausted a node's memory](bugs/uncharged-request-memory.md): open, or partly fixed.
 - [A stolen token's payment from release 0.3.0 paid after the token's fence](bugs/version-3-payment-survives-fence.md): open, or partly fixed.
 - [On version 3, a revoked token's unsent transfer paid](bugs/version-3-revocation-ends-no-payment.md): open, or partly fixed.
@@ -295,7 +293,6 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [The audit omitted checks](bugs/audit-omits-checks.md): open, or partly fixed.
 - [Colluding members exhaust the reservation pool](bugs/colluders-exhaust-pools.md): open, or partly fixed.
 - [A compromised node makes its member's other node fail its readiness](bugs/compromised-node-fails-readiness.md): open, or partly fixed.
-- [A creditor that had skipped a part of the ledger could not prove an earlier payment](bugs/creditor-with-outage-proves-no-payment.md): open, or partly fixed.
 - [After a loss of every disk, a stored event cursor skips new credits](bugs/cursor-after-total-loss-skips-credits.md): open, or partly fixed.
 - [The decline of an offer gets 503 after a change of nodes or a restore](bugs/decline-cannot-be-confirmed.md): open, or partly fixed.
 - [Every epoch stays in memory](bugs/epochs-grow-memory.md): open, or partly fixed.
@@ -307,7 +304,6 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [HAProxy's health checks verify no name by default](bugs/haproxy-checks-verify-no-name.md): open, or partly fixed.
 - [A lying third with large blocks exceeds 12 s on slow links](bugs/large-attack-fills-slow-links.md): open, or partly fixed.
 - [In a stall of version 3, a listing names some transfers only in `undetermined`](bugs/listing-omits-undetermined-rows.md): open, or partly fixed.
-- [One lost memo leaves a permanent gap after a snapshot](bugs/lost-memo-leaves-permanent-gap.md): open, or partly fixed.
 - [Liars that are most of the producers can raise the block limit](bugs/lying-producers-raise-block-limit.md): open, or partly fixed.
 - [One member blocks large governance actions](bugs/member-blocks-large-governance-actions.md): open, or partly fixed.
 - [The secret of the reference index survives a rotation of the memo key](bugs/reference-index-secret-survives-rotation.md): open, or partly fixed.
@@ -326,8 +322,17 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [On an upgraded ledger, a wiped node pays nothing until it has all history from before version 4](bugs/wiped-node-waits-for-old-history.md): open, or partly fixed.
 - [Keepers that withheld their confirmations filled the disks of nodes on "share"](bugs/withheld-confirmations-fill-disks.md): open, or partly fixed.
 - [A lying third exceeds 12 s at the full load of large transfers](bugs/liars-delay-large-transfers.md): open, or partly fixed.
-- [A removed member's stream repeats its expiries](bugs/removed-member-repeats-expiry-events.md): open, or partly fixed.
-- [The revocation of an unknown name spares the tokens that it created under release 0.4.0](bugs/unknown-name-spares-old-descendant.md): open, or partly fixed.
+- [A flood of equivocations still exceeds 12 s in one seed of 40](bugs/equivocation-flood-exceeds-limit.md): open, or partly fixed.
+- [An ID that was pending at two nodes of a removed member has two expiry events](bugs/expiry-at-two-removed-nodes-repeats.md): open, or partly fixed.
+- [A load above what a link between regions carries collapses the throughput](bugs/full-region-link-collapses.md): open, or partly fixed.
+- [A governance action under a replaced administration key expires without an event](bugs/governance-expiry-has-no-event.md): open, or partly fixed.
+- [A large file on an idle ledger waits for blocks to grow](bugs/large-file-starts-at-base-limit.md): open, or partly fixed.
+- [Liars multiply what every node stores](bugs/liars-fill-disks.md): open, or partly fixed.
+- [A modified node can send a burst of 20 s of its peak rate](bugs/modified-node-exceeds-peak-rate.md): open, or partly fixed.
+- [A backlog over the byte quota drains slower than the quota refills](bugs/over-quota-backlog-drains-slowly.md): open, or partly fixed.
+- [An overloaded producer omits a batch that only an unmerged block holds](bugs/overloaded-producer-trusts-unmerged-blocks.md): open, or partly fixed.
+- [Large Byzantine blocks delay a subscriber on 20 Mbit/s](bugs/subscriber-on-slow-link-falls-behind.md): open, or partly fixed.
+- [Withheld blocks keep the latency above 4 s in some seeds](bugs/withheld-blocks-do-not-settle.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 
@@ -425,6 +430,13 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 
 ### Fixed
 
+- [The runbook forked the ledger below a subscriber's newest backup](bugs/newest-backup-of-subscriber-is-lost.md): fixed.
+- [A removed machine revoked the member's tokens at a node that was behind](bugs/removed-machine-reaches-lagging-node.md): fixed.
+- [With a secondary node, a large request through nginx never completed on a slow link](bugs/slow-upload-through-nginx.md): fixed.
+- [A creditor that had skipped a part of the ledger could not prove an earlier payment](bugs/creditor-with-outage-proves-no-payment.md): fixed.
+- [One lost memo left a permanent gap after a snapshot](bugs/lost-memo-leaves-permanent-gap.md): fixed.
+- [A removed member's stream repeated its expiries](bugs/removed-member-repeats-expiry-events.md): fixed.
+- [The same held for a known name whose descendants only the silent node had.](bugs/unknown-name-spares-old-descendant.md): fixed.
 - [Lost history after committee changes and outages](bugs/archive-handover.md): fixed.
 - [Acceptance in stall passes deadline](bugs/acceptance-in-stall-passes-deadline.md): fixed.
 - [An acceptance was refused hours before its deadline](bugs/acceptance-refused-before-deadline.md): fixed.
@@ -1097,6 +1109,40 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [A read-only start made an intact vote log look outdated](bugs/read-only-start-outdates-vote-log.md): fixed.
 - [A producer that connected during a fork choice crashed the node](bugs/connecting-producer-panics-fork-choice.md): fixed.
 - [A payment that became final during an upload let an export pay the file's first row again](bugs/final-equal-row-lets-export-pay-first-row.md): fixed.
+- [A test's address pattern matches inside a hash](bugs/address-pattern-matches-hash.md): fixed.
+- [Flooding members delay the batches of the other plain members](bugs/byzantine-members-share-cpu-class.md): fixed.
+- [A cancellation at a removed member counted a reserved row as stopped](bugs/cancel-counts-undetermined-row-as-stopped.md): fixed.
+- [A corrected retry paid a whole file again](bugs/corrected-retry-repeats-paid-file.md): fixed.
+- [One producer's false anchors stop all timeouts](bugs/false-anchors-stop-timeouts.md): fixed.
+- [A file failed at once during a short backfill](bugs/file-fails-during-backfill.md): fixed.
+- [Tests that matched text inside a hash or a time](bugs/flaky-tests-random-text.md): fixed.
+- [An empty limit, a repeated currency and a redemption's account were misread](bugs/inputs-taken-for-something-else.md): fixed.
+- [A decline at a node without a payment key left no entry](bugs/keyless-decline-is-forgotten.md): fixed.
+- [One later equal payment let a cumulative export pay an earlier file again](bugs/later-equal-payment-hides-repeated-file.md): fixed.
+- [A token's limit let one row pay alone, and the export paid it again](bugs/limited-file-export-pays-first-row.md): fixed.
+- [A node without an earlier memo key needed the flag that lets a rerun pay twice](bugs/lost-memo-key-needs-unbounded-flag.md): fixed.
+- [A node without its `state/` panics at every start](bugs/lost-state-directory-panics-node.md): fixed.
+- [A repeated token creation reported its own token as a conflict](bugs/lost-token-secret-looks-like-conflict.md): fixed.
+- [One lying signer makes an empty node serve an old ledger](bugs/lying-signer-confirms-old-ledger.md): fixed.
+- [A ledger with over a million policies has no successor](bugs/many-policies-prevent-successor.md): fixed.
+- [Another member's node dropped the expiry tags of a cursor](bugs/other-member-drops-expiry-tags.md): fixed.
+- [A valid pipelined request got 431](bugs/pipelined-request-gets-431.md): fixed.
+- [A file's later rows overtook those that a suspension had refused](bugs/reinstatement-reorders-file.md): fixed.
+- [The command of 0.4.0 paid a file again under new IDs](bugs/release-4-command-pays-export.md): fixed.
+- [A removed member's restored node waited for attestations forever](bugs/removed-member-waits-for-attestation.md): fixed.
+- [One peer's requests fill the queue of all](bugs/request-flood-fills-shared-queue.md): fixed.
+- [A held file was not checked again after a lost connection](bugs/restarted-node-leaves-held-file-unknown.md): fixed.
+- [A retry paid the one row that a concurrent export had paid](bugs/retry-ignores-rejected-export.md): fixed.
+- [The retry of a cancelled ID passed a payment that the file's own row hid](bugs/retry-skips-hidden-equal-payment.md): fixed.
+- [`revoke-payment-key` left issuances, decisions and policies pending](bugs/revocation-leaves-issuance-pending.md): fixed.
+- [A retry passed a payment in the slot of its rejection](bugs/same-slot-payment-passes-retry.md): fixed.
+- [A counter leg of an unknown descendant paid after a revocation had succeeded](bugs/silent-descendant-leg-pays.md): fixed.
+- [A slow source of old blocks keeps a returning node from taking a snapshot](bugs/slow-history-prevents-snapshot.md): fixed.
+- [A successor with the old start time pays a file again](bugs/successor-starts-before-closing.md): fixed.
+- [After a lost connection, a later row took the funds of one that awaited approval](bugs/unapproved-row-in-doubt-is-overtaken.md): fixed.
+- [An overload by large transfers within the required rate was refused too late](bugs/unconfirmed-overload-exceeds-limit.md): fixed.
+- [Unrelated entries ended the search for further equal payments](bugs/unrelated-entries-exhaust-equal-search.md): fixed.
+- [A node that took a snapshot cannot export a ledger that began on version 1](bugs/version-1-ledger-cannot-be-exported.md): fixed.
 
 ### Defects in tests
 
