@@ -9,8 +9,10 @@
 **Fix.** The revocation of a token that can create a paying one needs each other node's tokens, unless that node has shown this release since the revoking one started. It otherwise gets 503, as it does for `max_lifetime_ms` after the removal of a node.
 If a descendant arrives during the request, the repeat fences it.
 
-**Cost.** On version 4, and for `max_lifetime_ms` after it, such a revocation takes effect but gets 503 at a node that has restarted while another is down. Beside a node of release 0.4.0 it takes up to 2 s longer.
+**A lost tokens directory.** The same tester then let that secondary return upgraded, with an empty directory (`lost-descendant-leg-pays`). The gap ended at the earliest of the stores' restore times. It now ends at the latest, as for approvals.
+
+**Cost.** On version 4, and for `max_lifetime_ms` after it, such a revocation takes effect but gets 503 at a node that has restarted while another is down, and for `max_lifetime_ms` after any node's tokens directory is new or restored. Beside a node of release 0.4.0 it takes up to 2 s longer.
 
 **Left.** A node that goes back to release 0.4.0 still counts as upgraded until the revoking node restarts. A token that this process has created is exempt from the rules on nodes that it has never heard, and on removed ones.
 
-**Tests.** `TestVersion4RevocationFailsWhileANodeOfRelease4MayHaveAnUnknownDescendant`, `TestVersion4RevocationFailsWhileADescendantAtARemovedNodeCanPay`.
+**Tests.** `TestVersion4RevocationFailsWhileANodeOfRelease4MayHaveAnUnknownDescendant`, `TestVersion4RevocationFailsWhileADescendantAtARemovedNodeCanPay`, `TestVersion4RevocationFailsAfterAnotherNodeHasLostItsTokens`.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"os"
 	"regexp"
 	"testing"
 	"time"
@@ -126,4 +127,21 @@ func TestVersion4RevocationFailsWhileADescendantAtARemovedNodeCanPay(t *testing.
 	ledger.AdvanceTime(time.Hour + 4*protocol.MaxFinalityLag)
 	ledger.CommitOperations()
 	require.NoError(t, revokeToken())
+}
+
+func TestVersion4RevocationFailsAfterAnotherNodeHasLostItsTokens(t *testing.T) {
+	t.Parallel()
+	ledger := newVersion4LedgerWithSecondary(t)
+	revoking, emptied := ledger.Nodes[0], ledger.Nodes[1]
+	revoking.Tokens.ConfirmTime()
+	connectWithToken(t, emptied, clerkRequest)
+	ledger.SendTokens(emptied, revoking)
+	ledger.AdvanceTime(2 * time.Hour)
+	ledger.CommitOperations()
+	restartNode(ledger, emptied, func() { require.NoError(t, os.RemoveAll(emptied.GetTokensDirectory())) })
+	emptied.Tokens.ConfirmTime()
+	ledger.SendTokens(emptied, revoking)
+	ledger.StartFinalizing()
+	revokeToken := func() error { return getError(revoking.Client.RevokeToken(t.Context(), "clerk")) }
+	require.ErrorContains(t, runInBackground(revokeToken, func() { ledger.SendTokens(emptied, revoking) }), "a new or restored tokens directory lacks")
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 )
 
-// Before protocol version 5, a revocation ends only the descendants and approvals of which the node has a record. The creation of a
-// descendant waits for every node, so any one intact store has it, unless release 0.4.0 has created it. An approval does not, so only all stores together have those.
+// Before protocol version 5, a revocation ends only the descendants and approvals of which the node has a record. An approval, and a
+// token that release 0.4.0 has created, can be in one store alone, so only all stores together have those.
 // See journal/bugs/returning-secondary-hides-forgotten-approval.md.
 
 // storeReport is the last part of an ExportState that has all approvals of its sender.
@@ -72,7 +72,7 @@ func (s *Store) FindRecordGap(ledger Ledger, name string, requestTime, nodeRemov
 	canCreatePayer := func(token *Token) bool {
 		return token.HasScope(client.ScopeOperate) && (token.HasScope(client.ScopeSubmit) || canApprove(token))
 	}
-	descendantsEndTime := slices.MinFunc(append(peerTimes, ownTime), time.Time.Compare)
+	descendantsEndTime := slices.MaxFunc(append(peerTimes, ownTime), time.Time.Compare)
 	if endTime := nodeRemovalTime.Add(protocol.MaxFinalityLag); !nodeRemovalTime.IsZero() && endTime.After(descendantsEndTime) { // That node may have run release 0.4.0.
 		descendantsEndTime = endTime
 	}
