@@ -41,6 +41,7 @@ type EqualPayment struct {
 type EqualEntry struct {
 	ID          string    `json:"id" format:"uuid"`
 	Position    uint64    `json:"position"`
+	Time        time.Time `json:"time"`
 	Origin      string    `json:"origin,omitzero" doc:"Equal for the rows of one file. Absent if the row stated none."`
 	PaymentID   string    `json:"payment_id,omitzero" format:"uuid" doc:"The attempt or its retry, if that is paid or reserved."`
 	PaymentTime time.Time `json:"payment_time,omitzero"`

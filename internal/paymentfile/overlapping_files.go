@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -42,7 +43,7 @@ func (p *Plan) findPaymentsOfOverlappingFiles(ctx context.Context, separable []c
 		entries, attempts := entriesByRow[payment.Index], p.history.payments[payment.Index].all
 		if offset := slices.IndexFunc(entries, func(entry client.EqualEntry) bool {
 			isPassed := len(attempts) > 0 && entry.PaymentID == entry.ID && hasPassedEntry(attempts[0], entry.Position, entries)
-			return entry.PaymentID != "" && isForeign(entry) && isRepeatedOrigin[entry.Origin] && !isPassed
+			return entry.PaymentID != "" && isForeign(entry) && isRepeatedOrigin[identifyFile(entry)] && !isPassed
 		}); offset >= 0 {
 			entry := entries[offset]
 			repeated = append(repeated, client.EqualPayment{Index: payment.Index, ID: entry.PaymentID, Position: entry.Position, Time: entry.PaymentTime})
@@ -72,18 +73,23 @@ func (p *Plan) findEntriesOfAllRows(ctx context.Context) ([][]client.EqualEntry,
 	return entriesByRow, err
 }
 
-// findRepeatedOrigins applies repeatsFile to the entries of each origin for which isForeign holds. One entry shows no file, however many rows equal it.
+// identifyFile returns the origin of entry. Neither a file of one row nor the command of release 0.4.0 states one, and
+// the rows of such a file are told from separate payments by their common slot.
+func identifyFile(entry client.EqualEntry) string { return cmp.Or(entry.Origin, entry.Time.String()) }
+
+// findRepeatedOrigins applies repeatsFile to the entries of each result of identifyFile for which isForeign holds.
+// One entry shows no file, however many rows equal it.
 func findRepeatedOrigins(entriesByRow [][]client.EqualEntry, isForeign func(client.EqualEntry) bool) map[string]bool {
 	matchesByOrigin := map[string]map[int]client.EqualPayment{}
 	for index, entries := range entriesByRow {
 		for _, entry := range entries {
 			if !isForeign(entry) {
 				continue
-			} else if matchesByOrigin[entry.Origin] == nil {
-				matchesByOrigin[entry.Origin] = map[int]client.EqualPayment{}
+			} else if matchesByOrigin[identifyFile(entry)] == nil {
+				matchesByOrigin[identifyFile(entry)] = map[int]client.EqualPayment{}
 			}
-			positions := append(matchesByOrigin[entry.Origin][index].FilePositions, entry.Position)
-			matchesByOrigin[entry.Origin][index] = client.EqualPayment{Position: entry.Position, FilePositions: positions}
+			positions := append(matchesByOrigin[identifyFile(entry)][index].FilePositions, entry.Position)
+			matchesByOrigin[identifyFile(entry)][index] = client.EqualPayment{Position: entry.Position, FilePositions: positions}
 		}
 	}
 	isRepeated := map[string]bool{}

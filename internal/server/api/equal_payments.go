@@ -153,7 +153,7 @@ func (s *submissionService) describeEqualPayment(payment *duplicatecheck.Payment
 }
 
 func (s *submissionService) describeEqualEntry(entry duplicatecheck.EqualEntry) client.EqualEntry {
-	description := client.EqualEntry{ID: entry.ID.String(), Position: entry.Position}
+	description := client.EqualEntry{ID: entry.ID.String(), Position: entry.Position, Time: s.Network.GetSlotTime(entry.Slot)}
 	if entry.Origin != (protocol.Origin{}) {
 		description.Origin = hex.EncodeToString(entry.Origin[:])
 	}

@@ -18,13 +18,15 @@ type statedRowComparison struct {
 	// origin is empty if that command cannot have sent the request.
 	origin  string
 	matches []client.EqualPayment
+	// isRequested has the IDs of the rows that have a match.
+	isRequested map[string]bool
 }
 
 func newStatedRowComparison(request *http.Request) *statedRowComparison {
 	if !listsProtobuf(request, "Content-Type") {
 		return &statedRowComparison{}
 	}
-	return &statedRowComparison{origin: paymentfile.NewComparisonOrigin()}
+	return &statedRowComparison{origin: paymentfile.NewComparisonOrigin(), isRequested: map[string]bool{}}
 }
 
 // addRow compares transfer, which has index in the request and passes its own check, with the other rows that state their ID.
@@ -36,8 +38,8 @@ func (c *statedRowComparison) addRow(builder *transferBuilder, index int, transf
 	check.Origin, transfer.DuplicateCheck = c.origin, &check
 	matches, err := builder.appendEqualPayment(nil, index, transfer)
 	for _, match := range matches {
-		id, _ := uuid.Parse(match.ID) // The node has formatted it.
-		if isOwnAttempt := match.Status == client.StatusRejected && protocol.DeriveRetryID(id).String() == transfer.ID; !isOwnAttempt && match.ID != check.EarlierID {
+		c.isRequested[transfer.ID] = true
+		if match.ID != check.EarlierID {
 			// If a payment without an origin is a row of its file, the command searches again with that EarlierID.
 			match.HasOrigin, match.Earlier, match.Entries = false, nil, nil
 			c.matches = append(c.matches, match)
@@ -48,7 +50,11 @@ func (c *statedRowComparison) addRow(builder *transferBuilder, index int, transf
 
 // mergePayments returns payments with those that the rowCount rows of the request would repeat, in the order of the rows.
 func (c *statedRowComparison) mergePayments(payments []client.EqualPayment, rowCount int) []client.EqualPayment {
-	payments = append(payments, paymentfile.SelectRepeatedPayments(c.matches, rowCount)...)
+	foreign := slices.DeleteFunc(c.matches, func(match client.EqualPayment) bool { // The request retries its own file's attempts.
+		id, _ := uuid.Parse(match.ID) // The node has formatted it.
+		return match.Status == client.StatusRejected && c.isRequested[protocol.DeriveRetryID(id).String()]
+	})
+	payments = append(payments, paymentfile.SelectRepeatedPayments(foreign, rowCount)...)
 	slices.SortFunc(payments, func(left, right client.EqualPayment) int { return cmp.Compare(left.Index, right.Index) })
 	return payments
 }

@@ -49,6 +49,7 @@ type Payment struct {
 type EqualEntry struct {
 	ID       protocol.OperationID
 	Position uint64
+	Slot     protocol.Slot
 	Origin   protocol.Origin
 	// Payment is the attempt or its retry, or nil if all of them are unpaid.
 	Payment *Payment

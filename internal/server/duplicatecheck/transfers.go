@@ -201,7 +201,6 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 // equalMatch is an equal entry with a stated ID.
 type equalMatch struct {
 	EqualEntry
-	slot      protocol.Slot
 	hasOrigin bool
 }
 
@@ -224,7 +223,7 @@ func (s *transferSearch) listLatestMatches(latest *Payment) (matches []equalMatc
 		if err != nil {
 			return nil, err
 		}
-		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Origin: fingerprint.Origin, Payment: payment}, entry.Slot, hasOrigin})
+		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Slot: entry.Slot, Origin: fingerprint.Origin, Payment: payment}, hasOrigin})
 	}
 	return matches, nil
 }
@@ -232,7 +231,7 @@ func (s *transferSearch) listLatestMatches(latest *Payment) (matches []equalMatc
 // listEqualEntries returns Payment.Entries. The latest payment of a row can hide that of a repeated file.
 func (s *transferSearch) listEqualEntries(matches []equalMatch) (entries []EqualEntry) {
 	for _, match := range matches {
-		last := cmp.Or(match.Payment, &Payment{Entry: ledger.Entry{Position: match.Position, Slot: match.slot}})
+		last := cmp.Or(match.Payment, &Payment{Entry: ledger.Entry{Position: match.Position, Slot: match.Slot}})
 		if !s.isExempt(last.Slot) && s.isRecent(last) {
 			entries = append(entries, match.EqualEntry)
 		}
@@ -243,7 +242,7 @@ func (s *transferSearch) listEqualEntries(matches []equalMatch) (entries []Equal
 // listEarlierPayments returns Payment.Earlier. The plan exempts a row of its own file by its time, which covers those too.
 func (s *transferSearch) listEarlierPayments(latest *Payment, matches []equalMatch) (payments []*Payment) {
 	for _, match := range matches {
-		if s.isExempt(match.slot) || !s.isWithin(s.getWindow(), match.slot) {
+		if s.isExempt(match.Slot) || !s.isWithin(s.getWindow(), match.Slot) {
 			break
 		} else if match.Position < latest.Position && match.Payment != nil && match.hasOrigin && !s.allowsEqual {
 			match.Payment.MayBeSeparate = !hasSameReference(s.origin, match.Origin)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
@@ -187,4 +188,52 @@ func TestManyEqualRowsAreRetriedAfterThePaidOneWasDeleted(t *testing.T) {
 	require.Equal(t, client.StatusFinal, runFile(t, newFileCommand(t, strings.Join(lines, "")))[0].Status)
 	retries := runFile(t, newFileCommand(t, lines[0]+strings.Join(lines[2:], ""))+" --retry-rejected")
 	require.Equal(t, rowCount-1, strings.Count(formatStatuses(retries), "rejected/AM04"))
+}
+
+func TestSeparateFilesOfOneRowAreNoRepeatedFile(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	for range 2 {
+		expectOutput(t, newExportCommand(t, "1"), "final")
+	}
+	content := addIDs(formatRows("1"))
+	expectOutput(t, newFileCommand(t, content), "final")
+	require.Equal(t, "final final", formatStatuses(runFile(t, newFileCommand(t, content+transferID+",usd,member-001,usd,1,USD,\n"))))
+}
+
+// newRelease040Rows returns the requests of that command for a file with a new ID for each of amounts.
+func newRelease040Rows(amounts ...string) (rows []client.TransferRequest) {
+	for _, amount := range amounts {
+		rows = append(rows, client.TransferRequest{
+			ID: uuid.NewString(), DebitAccount: "usd", Creditor: "member-001", CreditAccount: "usd", Amount: amount, Currency: "USD", DuplicateCheck: &client.DuplicateCheck{},
+		})
+	}
+	return rows
+}
+
+func TestLaterEqualPaymentDoesNotHideAFileOfRelease040(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	_, err := ledger.Nodes[0].Client.SubmitTransfers(t.Context(), newRelease040Rows("1", "2", "3"), client.Options{Wait: true})
+	require.NoError(t, err)
+	expectOutput(t, newExportCommand(t, "10 2"), "final")
+	expectError(t, newExportCommand(t, "1 2 3 4 5 6 7"), "it equals payment")
+}
+
+func TestRetryOfRelease040DoesNotCountTheAttemptsOfItsEqualRows(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	expectOutput(t, newExportCommand(t, "600000"), "final")
+	rows := newRelease040Rows("500000", "500000", "600000")
+	results, err := ledger.Nodes[0].Client.SubmitTransfers(t.Context(), rows, client.Options{Wait: true})
+	require.NoError(t, err)
+	for index, result := range results {
+		require.Equal(t, "AM04", result.Reason)
+		rows[index].ID = result.RetryID
+	}
+	payments, err := ledger.Nodes[0].Client.FindEqualPayments(t.Context(), rows)
+	require.NoError(t, err)
+	require.Empty(t, payments)
 }
