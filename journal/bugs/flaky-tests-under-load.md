@@ -20,3 +20,4 @@ The test now reads both outcomes, and requires one payment and one `AM05`.
 `TestOverriddenSignersFinalizeNothingBelowABackupOfALaterEpoch` failed in 2 of 44 runs, because a signer lacked the payment after the harness's general timeout of 20 s.
 In 69 further runs the signer had it after 8 to 24 s, with a median of 15 s; commit 7a472eb5 took 9 to 26 s in 42. None stalled. The signers fetch two epochs from one of four peers, which they poll at random. Why the shortest run takes 8 s was not traced.
 No promise bounds a recovery from backups, so that step now waits up to 2 minutes. The assertions are unchanged.
+`TestLedgerContinuesFromABackupWhoseIdentityKeyTheOthersLack` has the same step, failed in 1 of 72 runs, and now waits likewise.

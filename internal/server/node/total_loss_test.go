@@ -131,9 +131,22 @@ func TestLedgerContinuesFromABackupWhoseIdentityKeyTheOthersLack(t *testing.T) {
 	backups = append(backups, c.takeBackup(testPlainMember))
 	c.nodes[testPlainMember].config.Keys.Identity, c.nodes[testPlainMember].config.Keys.Rotated = rotated, RotatedKeys{} // The old key is destroyed.
 	c.restoreAll(backups)
+	c.waitForRestoredEntry(paid)
 	c.requireMemo(c.nodes[2], paid, paid.Memo)
 	c.waitUntilReady()
 	require.Greater(t, *c.payWithMemo(1, 2).Position, *paid.Position)
+}
+
+// waitForRestoredEntry returns once every node has paid, which only one backup held. The signers poll random peers for
+// the history of later epochs, which can exceed testTimeout.
+func (c *testCluster) waitForRestoredEntry(paid *client.Operation) {
+	c.t.Helper()
+	require.Eventually(c.t, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+			status, err := node.GetStatus(c.t.Context())
+			return err != nil || status.Checkpoint.LedgerSize <= *paid.Position
+		})
+	}, 6*testTimeout, 50*time.Millisecond)
 }
 
 func TestOverriddenSignersFinalizeNothingBelowABackupOfALaterEpoch(t *testing.T) {
@@ -161,13 +174,7 @@ func TestOverriddenSignersFinalizeNothingBelowABackupOfALaterEpoch(t *testing.T)
 	})
 	c.nodes = all
 	servesHistory.Store(true)
-	// The signers poll random peers for history that one node has, which takes about 15 s and can exceed testTimeout.
-	require.Eventually(t, func() bool {
-		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
-			status, err := node.GetStatus(t.Context())
-			return err != nil || status.Checkpoint.LedgerSize <= *paid.Position
-		})
-	}, 6*testTimeout, 50*time.Millisecond)
+	c.waitForRestoredEntry(paid)
 	c.requireMemo(c.nodes[2], paid, paid.Memo)
 	c.waitUntilReady()
 	require.Greater(t, *c.payWithMemo(1, 2).Position, *paid.Position)
