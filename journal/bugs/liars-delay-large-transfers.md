@@ -38,7 +38,7 @@ With the final share of 0.75, 1 of 20 runs of the four slowest attacks exceeded 
 - Never falling back to a demoted producer, or capping the timeout by the honest producers' delays: no gain.
 - A [growth window](half-of-producers-down-collapses.md) of 12 s instead of 5 s beyond one rotation left 13.8 s and 2,100 refusals.
 
-**Cost.** More duplicates after repeated failures. On real packets, ten healthy nodes at 2,000/s on 50 Mbit/s resent 0.6 of 53 MB before and 0.7 after, with a p99 below 2 s, in one run each. The third rule [delayed the refusals of a true overload](unconfirmed-overload-exceeds-limit.md), which is fixed.
+**Cost.** More duplicates after repeated failures. On real packets, ten healthy nodes at 2,000/s on 50 Mbit/s resent 0.6 of 53 MB before and 0.7 after, with a p99 below 2 s, in one run each. The third rule [delayed the refusals of a true overload](unconfirmed-overload-exceeds-limit.md), which is partly fixed.
 
 **Tests.** `TestLiarsBesideAFullLoadOfLargeMemosCauseNoRefusal`, `TestUncitedBlockCausesAResendUnlessTheLinkIsFull`, `TestRepeatedFailuresGetCopiesUnlessTheLinkIsFull` and `TestUnconfirmedOverloadLimitsAStepOnlyAtFirstOrWhileFinalityLags`.
 `TestLiarsBesideAFullLoadOfLargeMemosStillMissThePromise` expects the rest. None of its eight earlier seeds shows the bug any more, so it now has 5% loss.

@@ -45,8 +45,7 @@ func TestLiarsBesideAFullLoadOfLargeMemosCauseNoRefusal(t *testing.T) {
 		for _, seed := range []uint64{2, 3} {
 			t.Run(fmt.Sprint(behavior, ", seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				result := runWithinPromisedLatency(t, newLargeMemoAttackConfig(t, seed, behavior, 1, 22*time.Second))
-				t.Logf("the slowest transfer took %s", result.GetLatency(1000, 0, forever))
+				requireEveryTransferWithinPromise(t, newLargeMemoAttackConfig(t, seed, behavior, 1, 22*time.Second))
 			})
 		}
 	}
