@@ -12,6 +12,8 @@ Found by an independent tester (a model), testing the fixes of storage and recov
 
 **Rejected.** Two thirds of the keepers. The only honest holder could be among the silent ones.
 
+**A silent secondary.** An independent tester (a model), testing this fix, showed that a party's stopped secondary was skipped like a suspended member, so memos that only it had were given up (`stopped-secondary-memo-is-given-up`). The check now reads its owner's state.
+
 **Cost.** The node downloads whole pages from the gap's end down to the lost memo, and asks once for each. One silent keeper delays that until it returns or is suspended. An envelope that turns up later is shown only by a node whose archive holds that segment.
 
 **Tests.** `TestBackfillPassesAMemoThatWasLostWithEveryDisk`, `TestBackfillTakesAnEntryWithoutItsEnvelopeOnlyIfThatIsLost`, `TestEnvelopeIsLostOnlyIfEveryNodeThatShouldHaveItLacksIt`.

@@ -16,7 +16,7 @@ func (s *Service) ResolveEnvelope(ctx context.Context, core ledger.Entry) (_ led
 	}
 	epoch, isLost := s.Network.GetPeerEpoch(), true
 	for _, party := range s.listPartyNodes(core) {
-		if _, isResponsive := s.findInventory(party); !isResponsive && epoch.Members[party].State != protocol.MemberActive {
+		if _, isResponsive := s.findInventory(party); !isResponsive && !epoch.IsActive(epoch.GetOwner(party)) {
 			continue
 		}
 		received, isReceived := s.fetchOwnPage(ctx, party, core)

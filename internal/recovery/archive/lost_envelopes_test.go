@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/core/ledger"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 )
 
 func detachEnvelope(entry ledger.Entry) ledger.Entry {
@@ -66,5 +67,14 @@ func TestEnvelopeIsLostOnlyIfEveryNodeThatShouldHaveItLacksIt(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, len(otherSigners), 2)
 		require.False(t, isLostWithout(otherSigners...), "without a quorum")
+
+		require.True(t, isLostWithout())
+		next, own := *node.Network.GetCurrentEpoch().Configuration, protocoltest.NewMember(testMemberCount)
+		secondary := next.Members[lost.Operation.Creditor].NewSecondary(1, own.Address, own.Keys.Identity, own.Keys.Consensus)
+		next.Number, next.Members = 1, append(slices.Clone(next.Members), &secondary)
+		for _, other := range c.nodes {
+			other.Network.AddEpoch(&next)
+		}
+		require.False(t, isLostWithout(), "the creditor's secondary is silent")
 	})
 }
