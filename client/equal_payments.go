@@ -45,6 +45,7 @@ type EqualEntry struct {
 	Origin      string    `json:"origin,omitzero" doc:"Equal for the rows of one file. Absent if the row stated none."`
 	PaymentID   string    `json:"payment_id,omitzero" format:"uuid" doc:"The attempt or its retry, if that is paid or reserved."`
 	PaymentTime time.Time `json:"payment_time,omitzero"`
+	IsReserved  bool      `json:"is_reserved,omitzero" doc:"The payment awaits its creditor's decision."`
 }
 
 // EarlierPayment is a further equal payment with a stated ID. Its fields are those of EqualPayment.

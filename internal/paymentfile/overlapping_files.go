@@ -45,11 +45,22 @@ func (p *Plan) findPaymentsOfOverlappingFiles(ctx context.Context, separable []c
 			isPassed := len(attempts) > 0 && entry.PaymentID == entry.ID && hasPassedEntry(attempts[0], entry.Position, entries)
 			return entry.PaymentID != "" && isForeign(entry) && isRepeatedOrigin[identifyFile(entry)] && !isPassed
 		}); offset >= 0 {
-			entry := entries[offset]
-			repeated = append(repeated, client.EqualPayment{Index: payment.Index, ID: entry.PaymentID, Position: entry.Position, Time: entry.PaymentTime})
+			repeated = append(repeated, convertToEqualPayment(payment.Index, entries[offset]))
 		}
 	}
 	return repeated, nil
+}
+
+// convertToEqualPayment returns the payment of entry, which equals the row at index.
+func convertToEqualPayment(index int, entry client.EqualEntry) client.EqualPayment {
+	payment := client.EqualPayment{Index: index, ID: entry.PaymentID, Status: client.StatusFinal, Position: entry.Position, Time: entry.PaymentTime}
+	if entry.IsReserved {
+		payment.Status = client.StatusReserved
+	}
+	if entry.PaymentID != entry.ID {
+		payment.RetriedID = entry.ID
+	}
+	return payment
 }
 
 // findEntriesOfAllRows returns the equal entries of each row that states its ID, whatever its status. The result is parallel to p.Results.

@@ -28,6 +28,15 @@ func (k *Keyring) NewFingerprinter(configuration *protocol.Configuration) (*Fing
 	return nil, k.newMissingKeysError()
 }
 
+// FindFingerprinter returns the Fingerprinter of the memo key with generation in configuration, or nil if the keyring lacks it.
+func (k *Keyring) FindFingerprinter(configuration *protocol.Configuration, generation uint8) *Fingerprinter {
+	publicKeys := configuration.Members[k.self].Keys.Memo
+	if int(generation) >= len(publicKeys) || !k.HasKey(publicKeys[generation]) {
+		return nil
+	}
+	return &Fingerprinter{generation, hmac.New(sha256.New, k.privateKeys[publicKeys[generation]].Bytes())}
+}
+
 // ComputeDigest returns the public digest of content.
 func (f *Fingerprinter) ComputeDigest(content []byte) protocol.FingerprintDigest {
 	f.hasher.Reset()

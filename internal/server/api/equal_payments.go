@@ -159,6 +159,7 @@ func (s *submissionService) describeEqualEntry(entry duplicatecheck.EqualEntry) 
 	}
 	if entry.Payment != nil {
 		description.PaymentID, description.PaymentTime = entry.Payment.Operation.ID.String(), s.Network.GetSlotTime(entry.Payment.Slot)
+		description.IsReserved = entry.Payment.IsReserved
 	}
 	return description
 }

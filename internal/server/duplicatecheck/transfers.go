@@ -41,6 +41,7 @@ type query struct {
 	content                   paymentcontent.Content
 	digest                    protocol.FingerprintDigest
 	origin                    protocol.Origin
+	originName                string
 	sincePosition             uint64
 	earlierID                 protocol.OperationID
 	isReleasedCommand         bool
@@ -73,7 +74,7 @@ func (c *Check) CheckTransfer(transfer *protocol.Operation, options operationbui
 		return nil, err
 	}
 	origin, isStatedFile := parseOrigin(options.Origin, c.fingerprinter)
-	q := query{content: paymentcontent.Describe(transfer.CreditAccount, transfer.Memo), origin: origin, sincePosition: math.MaxUint64}
+	q := query{content: paymentcontent.Describe(transfer.CreditAccount, transfer.Memo), origin: origin, originName: options.Origin, sincePosition: math.MaxUint64}
 	q.isReleasedCommand, q.isStatedFile, q.allowsEqual = isReleasedCommand, isStatedFile, options.AllowsEqualPayments
 	q.sinceTime, q.allowsEqualBefore = options.SinceTime.UTC(), options.AllowsEqualBefore.UTC()
 	q.digest = c.fingerprinter.ComputeDigest([]byte(encodeContent(transfer, q.content.Digest)))
@@ -201,7 +202,8 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 // equalMatch is an equal entry with a stated ID.
 type equalMatch struct {
 	EqualEntry
-	hasOrigin bool
+	hasOrigin     bool
+	keyGeneration uint8
 }
 
 // listLatestMatches returns the equal entries, latest first, up to the first that is neither recent nor from the file of latest.
@@ -223,7 +225,7 @@ func (s *transferSearch) listLatestMatches(latest *Payment) (matches []equalMatc
 		if err != nil {
 			return nil, err
 		}
-		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Slot: entry.Slot, Origin: fingerprint.Origin, Payment: payment}, hasOrigin})
+		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Slot: entry.Slot, Origin: fingerprint.Origin, Payment: payment}, hasOrigin, fingerprint.KeyGeneration})
 	}
 	return matches, nil
 }
@@ -245,7 +247,7 @@ func (s *transferSearch) listEarlierPayments(latest *Payment, matches []equalMat
 		if s.isExempt(match.Slot) || !s.isWithin(s.getWindow(), match.Slot) {
 			break
 		} else if match.Position < latest.Position && match.Payment != nil && match.hasOrigin && !s.allowsEqual {
-			match.Payment.MayBeSeparate = !hasSameReference(s.origin, match.Origin)
+			match.Payment.MayBeSeparate = !s.sharesReference(match.Origin, match.keyGeneration)
 			payments = append(payments, match.Payment)
 		}
 	}
@@ -318,7 +320,7 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 			}
 		}
 		payment.HasOrigin, payment.HasStatedID = hasOrigin, s.searchesStatedIDs
-		payment.MayBeSeparate = s.searchesStatedIDs && messageID == "" && !hasSameReference(s.origin, fingerprint.Origin)
+		payment.MayBeSeparate = s.searchesStatedIDs && messageID == "" && !s.sharesReference(fingerprint.Origin, fingerprint.KeyGeneration)
 		if payment.MayBeSeparate && payment.Position == entry.Position { // A retry of entry can be later than those attempts.
 			payment.exemptRetryIDs = exemptRetryIDs
 		}
@@ -339,6 +341,18 @@ func (s *transferSearch) findPayment(messageID string) (*Payment, error) {
 		break
 	}
 	return latestSeparate, nil
+}
+
+// sharesReference reports whether the transfer has the reference of earlier, an origin under the memo key with keyGeneration.
+// A digest of a file's rows depends on that key.
+func (s *transferSearch) sharesReference(earlier protocol.Origin, keyGeneration uint8) bool {
+	origin := s.origin
+	if keyGeneration != s.fingerprinter.Generation {
+		if fingerprinter := s.Keyring.FindFingerprinter(s.head.Configuration, keyGeneration); fingerprinter != nil {
+			origin, _ = parseOrigin(s.originName, fingerprinter)
+		}
+	}
+	return hasSameReference(origin, earlier)
 }
 
 // hasPassedFileCheck reports whether an attempt with a stated ID has passed the plan's and execution's checks for equal payments, and

@@ -237,3 +237,27 @@ func TestRetryOfRelease040DoesNotCountTheAttemptsOfItsEqualRows(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, payments)
 }
+
+func TestRefusalForAnOverlappingFileDescribesItsPayment(t *testing.T) {
+	t.Parallel()
+	for policy, expected := range map[string]string{client.IncomingRequireAcceptance: "which was reserved", client.IncomingAutomatic: "whose retry"} {
+		t.Run(policy, func(t *testing.T) {
+			t.Parallel()
+			ledger := startLedger(t, 2)
+			ledger.StartFinalizingWithHeartbeat()
+			setIncomingPolicy(t, ledger, policy)
+			sendRows := func(content, flags string) {
+				for _, result := range runFile(t, "transfer --no-wait --file "+writeFile(t, "export.csv", []byte(content))+flags) {
+					_, err := ledger.Nodes[0].Client.GetTransfer(t.Context(), "member-000", result.ID, client.Options{Wait: true, SkipDecisions: true})
+					require.NoError(t, err)
+				}
+			}
+			amount := map[string]string{client.IncomingRequireAcceptance: "2", client.IncomingAutomatic: "2000000"}[policy]
+			first, second := addIDs(formatRows("1", amount)), strings.SplitAfter(addIDs(formatRows("1", amount)), "\n")
+			sendRows(first, "")
+			sendRows(strings.Replace(first, ",2000000,", ",3,", 1), " --retry-rejected")
+			sendRows(second[0]+second[1], "")
+			expectError(t, newFileCommand(t, strings.Join(second, "")), expected)
+		})
+	}
+}
