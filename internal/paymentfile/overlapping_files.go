@@ -117,8 +117,14 @@ func findRepeatedOrigins(entriesByRow [][]client.EqualEntry, isForeign func(clie
 // SelectRepeatedPayments is the decision of a plan for a command that makes none. matches are the results of a search with
 // NewComparisonOrigin for rowCount rows. It returns those payments that the rows would repeat.
 func SelectRepeatedPayments(matches []client.EqualPayment, rowCount int) []client.EqualPayment {
-	isRepeated := repeatsFile(matches, rowCount)
+	entriesByRow := make([][]client.EqualEntry, rowCount)
+	for _, match := range matches {
+		entriesByRow[match.Index] = match.Entries
+	}
+	isPaid := func(entry client.EqualEntry) bool { return entry.PaymentID != "" } // An unpaid one can be an attempt of the same file.
+	isRepeated, isRepeatedOrigin := repeatsFile(matches, rowCount), findRepeatedOrigins(entriesByRow, isPaid)
 	return slices.DeleteFunc(slices.Clone(matches), func(match client.EqualPayment) bool {
-		return isUnpaidStatus(match.Status) || (match.MayBeSeparate && !isRepeated)
+		isInRepeatedFile := slices.ContainsFunc(match.Entries, func(entry client.EqualEntry) bool { return isPaid(entry) && isRepeatedOrigin[identifyFile(entry)] })
+		return isUnpaidStatus(match.Status) || (match.MayBeSeparate && !isRepeated && !isInRepeatedFile)
 	})
 }

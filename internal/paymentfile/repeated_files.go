@@ -288,7 +288,11 @@ func (p *Plan) findHiddenPayment(own *client.EqualPayment, indexesByID map[strin
 			continue
 		}
 		if hidden == nil || (hidden.MayBeSeparate && !earlier.MayBeSeparate) {
-			hidden = &client.EqualPayment{Index: own.Index, ID: earlier.ID, Position: earlier.Position, Time: earlier.Time, MayBeSeparate: earlier.MayBeSeparate}
+			hidden = &client.EqualPayment{Index: own.Index, ID: earlier.ID, Time: earlier.Time}
+			if offset := slices.IndexFunc(own.Entries, func(entry client.EqualEntry) bool { return entry.PaymentID == earlier.ID }); offset >= 0 {
+				*hidden = convertToEqualPayment(own.Index, own.Entries[offset])
+			}
+			hidden.Position, hidden.MayBeSeparate = earlier.Position, earlier.MayBeSeparate
 		}
 	}
 	return hidden

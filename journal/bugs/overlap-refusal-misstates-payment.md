@@ -6,6 +6,6 @@
 
 **Cause.** The plan built that description from an entry, and set neither its status nor the retried ID.
 
-**Fix.** It sets both. There is no cost.
+**Fix.** It sets both, also for a payment that a row of the same file hides. There is no cost.
 
-**Test.** `TestRefusalForAnOverlappingFileDescribesItsPayment`.
+**Tests.** `TestRefusalForAnOverlappingFileDescribesItsPayment`, `TestRefusalForAHiddenPaymentStatesThatItIsReserved`.

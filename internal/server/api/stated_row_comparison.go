@@ -41,7 +41,7 @@ func (c *statedRowComparison) addRow(builder *transferBuilder, index int, transf
 		c.isRequested[transfer.ID] = true
 		if match.ID != check.EarlierID {
 			// If a payment without an origin is a row of its file, the command searches again with that EarlierID.
-			match.HasOrigin, match.Earlier, match.Entries = false, nil, nil
+			match.HasOrigin, match.Earlier = false, nil
 			c.matches = append(c.matches, match)
 		}
 	}

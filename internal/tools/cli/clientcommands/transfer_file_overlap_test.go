@@ -261,3 +261,27 @@ func TestRefusalForAnOverlappingFileDescribesItsPayment(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterEqualPaymentHidesNoFileFromARequestOfRelease040(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	expectOutput(t, newExportCommand(t, "1 2 3"), "final")
+	expectOutput(t, newExportCommand(t, "10 2"), "final")
+	for amounts, expectedCount := range map[string]int{"1 2 3 4 5 6 7": 3, "1 3 4 5 6 7": 0} {
+		payments, err := ledger.Nodes[0].Client.FindEqualPayments(t.Context(), newRelease040Rows(strings.Fields(amounts)...))
+		require.NoError(t, err)
+		require.Len(t, payments, expectedCount, amounts)
+	}
+}
+
+func TestRefusalForAHiddenPaymentStatesThatItIsReserved(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 2)
+	ledger.StartFinalizingWithHeartbeat()
+	setIncomingPolicy(t, ledger, client.IncomingRequireAcceptance)
+	content := addIDs(formatRows("1", "1"))
+	results := runFile(t, newFileCommand(t, content)+" --no-wait")
+	ledger.WaitUntilStatus(ledger.Nodes[0], results[1].ID, client.StatusReserved)
+	expectError(t, newFileCommand(t, strings.Replace(content, results[0].ID, transferID, 1)), results[0].ID+", which was reserved")
+}
