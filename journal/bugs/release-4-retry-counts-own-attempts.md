@@ -10,4 +10,4 @@
 
 **Limit.** That command's retry is still refused if its file was first sent with the flag, or has lost paid equal rows. The current command has a flag with a bound for that.
 
-**Test.** `TestRetryOfRelease040DoesNotCountTheAttemptsOfItsEqualRows`.
+**Tests.** `TestRetryOfRelease040DoesNotCountTheAttemptsOfItsEqualRows`, `TestRetryOfRelease040DoesNotCountTheAttemptOfACorrectedRow`.

@@ -70,3 +70,12 @@ The reports of `pending-without-payment-key`, `refused-batch-row-expires-at-acti
 
 `--dry-run` read 67 variants of a CSV file and 20 of a pacs.008, with other encodings, delimiters, line endings and spellings. None was misread, and none crashed.
 Three ordinary forms are refused on purpose, each with its cause: a last memo without a line ending, an amount with an exponent, and a value in an unknown column.
+
+## Leads on the comparison of files
+
+An independent tester (a model) ran 81,000 random commands on the fixes without a double payment, and left these leads:
+
+- A rotation of the memo key gives a file without a reference two origins, so its attempts and its retries do not add up in `findRepeatedOrigins`. In one of 400 histories a replaced ID then paid. That did not repeat.
+- The refusal of 10,000 rows with 11 equal payments each took 8.5 s, against 1.3 s before these fixes.
+- A suspended member's large file says that the outcome of its unsent rows is not known yet.
+- From the code: a weekly file without a reference is refused if one row of last week's was retried within 5 days.

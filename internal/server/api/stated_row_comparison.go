@@ -18,7 +18,7 @@ type statedRowComparison struct {
 	// origin is empty if that command cannot have sent the request.
 	origin  string
 	matches []client.EqualPayment
-	// isRequested has the IDs of the rows that have a match.
+	// isRequested has the IDs of the compared rows.
 	isRequested map[string]bool
 }
 
@@ -37,8 +37,8 @@ func (c *statedRowComparison) addRow(builder *transferBuilder, index int, transf
 	check := *transfer.DuplicateCheck
 	check.Origin, transfer.DuplicateCheck = c.origin, &check
 	matches, err := builder.appendEqualPayment(nil, index, transfer)
+	c.isRequested[transfer.ID] = true
 	for _, match := range matches {
-		c.isRequested[transfer.ID] = true
 		if match.ID != check.EarlierID {
 			// If a payment without an origin is a row of its file, the command searches again with that EarlierID.
 			match.HasOrigin, match.Earlier = false, nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -284,4 +285,34 @@ func TestRefusalForAHiddenPaymentStatesThatItIsReserved(t *testing.T) {
 	results := runFile(t, newFileCommand(t, content)+" --no-wait")
 	ledger.WaitUntilStatus(ledger.Nodes[0], results[1].ID, client.StatusReserved)
 	expectError(t, newFileCommand(t, strings.Replace(content, results[0].ID, transferID, 1)), results[0].ID+", which was reserved")
+}
+
+func TestRetryOfRelease040DoesNotCountTheAttemptOfACorrectedRow(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	expectOutput(t, newExportCommand(t, "600000"), "final")
+	rows := newRelease040Rows("500000", "500000", "600000")
+	results, err := ledger.Nodes[0].Client.SubmitTransfers(t.Context(), rows, client.Options{Wait: true})
+	require.NoError(t, err)
+	for index, result := range results {
+		rows[index].ID = result.RetryID
+	}
+	rows[1].Amount = "5"
+	payments, err := ledger.Nodes[0].Client.FindEqualPayments(t.Context(), rows)
+	require.NoError(t, err)
+	require.Empty(t, payments)
+}
+
+func TestKnownIssueAppendedRowsOfRelease040CountTheirOwnFile(t *testing.T) {
+	t.Parallel()
+	ledger := startLedger(t, 1)
+	ledger.StartFinalizingWithHeartbeat()
+	_, err := ledger.Nodes[0].Client.SubmitTransfers(t.Context(), newRelease040Rows("1", "2"), client.Options{Wait: true})
+	require.NoError(t, err)
+	expectOutput(t, newExportCommand(t, "1 10"), "final")
+	expectOutput(t, newExportCommand(t, "11 2"), "final")
+	payments, err := ledger.Nodes[0].Client.FindEqualPayments(t.Context(), newRelease040Rows("1", "2", "3", "4", "5"))
+	require.NoError(t, err)
+	testtier.RequireKnownIssue(t, "release-4-append-counts-own-payments", len(payments) > 0)
 }
