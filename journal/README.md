@@ -265,6 +265,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Review of the restored tests](reviews/restored-tests.md): which weakened tests are as strict as before.
 - [Leads around protocol version 5](reviews/leads-on-version-5.md): what held, and the untried leads.
 - The other places with each reported mistake, case by case: [storage](reviews/same-mistake-cases-of-storage.md), [payments](reviews/same-mistake-cases-of-payments.md), [old IDs and answers](reviews/same-mistake-cases-of-old-ids-and-answers.md), [stalls](reviews/same-mistake-cases-of-stalls.md), [tokens and clients](reviews/same-mistake-cases-of-tokens-and-clients.md).
+- [Leads after that audit](reviews/leads-after-the-same-mistake-audit.md): what held, and the untried leads.
 
 ## Bugs
 
