@@ -21,3 +21,8 @@ The test now reads both outcomes, and requires one payment and one `AM05`.
 In 69 further runs the signer had it after 8 to 24 s, with a median of 15 s; commit 7a472eb5 took 9 to 26 s in 42. None stalled. The signers fetch two epochs from one of four peers, which they poll at random. Why the shortest run takes 8 s was not traced.
 No promise bounds a recovery from backups, so that step now waits up to 2 minutes. The assertions are unchanged.
 `TestLedgerContinuesFromABackupWhoseIdentityKeyTheOthersLack` has the same step, failed in 1 of 72 runs, and now waits likewise.
+
+## A restart beside the test ledger's commits
+
+`TestRevocationOfAnApproverNamesTheCounterLegOfAChangedApproval` failed once under the race detector. The harness stopped and resumed a node while its own goroutine was finalizing, so that node missed a commit, and the next one panicked. The product was not involved.
+A restart now holds the test ledger's lock throughout.

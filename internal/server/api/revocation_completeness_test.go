@@ -32,9 +32,7 @@ func signOffer(t *testing.T, creditor *client.Client) (submitExchange func(debto
 }
 
 func restartNode(ledger *apitest.Ledger, node *apitest.Node, change func()) {
-	ledger.StopNode(node)
-	change()
-	ledger.ResumeNode(node)
+	ledger.RestartNode(node, change)
 }
 
 // runInBackground returns the result of call, which runs while step is repeated.

@@ -20,7 +20,11 @@ func (l *Ledger) CommitDelayedBatches(batches []*protocol.Batch) {
 }
 
 // ResumeNode starts a stopped node that has missed no commit.
-func (l *Ledger) ResumeNode(node *Node) { l.runNode(node) }
+func (l *Ledger) ResumeNode(node *Node) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.runNode(node)
+}
 
 // AddRestartableNode starts a second process of member 0 that is no secondary node. It must precede the first block. The first
 // node cannot be stopped, because the ledger executes on its store.

@@ -95,6 +95,19 @@ func (l *Ledger) PassDuplicateWindow() {
 func (l *Ledger) StopNode(node *Node) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.stopNodeLocked(node)
+}
+
+// RestartNode is StopNode, change and ResumeNode without a commit in between, also while the ledger is finalizing. change must not use l.
+func (l *Ledger) RestartNode(node *Node, change func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.stopNodeLocked(node)
+	change()
+	l.runNode(node)
+}
+
+func (l *Ledger) stopNodeLocked(node *Node) {
 	node.stop()
 	node.stop = nil
 	l.takeBatches()
