@@ -334,6 +334,11 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [An overloaded producer omits a batch that only an unmerged block holds](bugs/overloaded-producer-trusts-unmerged-blocks.md): open, or partly fixed.
 - [Large Byzantine blocks delay a subscriber on 20 Mbit/s](bugs/subscriber-on-slow-link-falls-behind.md): open, or partly fixed.
 - [Withheld blocks keep the latency above 4 s in some seeds](bugs/withheld-blocks-do-not-settle.md): open, or partly fixed.
+- [An overload by large transfers within the required rate was refused too late](bugs/unconfirmed-overload-exceeds-limit.md): open, or partly fixed.
+- [An export under new IDs can pay rows again that look like separate payments](bugs/export-resembles-separate-payments.md): open, or partly fixed.
+- [After a loss of every disk, a memo that only a restored outbox has is lost](bugs/memo-in-restored-outbox-is-lost.md): open, or partly fixed.
+- [For the command of 0.4.0, a file's own paid rows can count as a repeated file](bugs/release-4-append-counts-own-payments.md): open, or partly fixed.
+- [A descendant's counter leg pays if its secondary was replaced by a node of release 0.4.0](bugs/replaced-secondary-leg-pays.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 
@@ -1141,9 +1146,13 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [A slow source of old blocks keeps a returning node from taking a snapshot](bugs/slow-history-prevents-snapshot.md): fixed.
 - [A successor with the old start time pays a file again](bugs/successor-starts-before-closing.md): fixed.
 - [After a lost connection, a later row took the funds of one that awaited approval](bugs/unapproved-row-in-doubt-is-overtaken.md): fixed.
-- [An overload by large transfers within the required rate was refused too late](bugs/unconfirmed-overload-exceeds-limit.md): fixed.
 - [Unrelated entries ended the search for further equal payments](bugs/unrelated-entries-exhaust-equal-search.md): fixed.
 - [A node that took a snapshot cannot export a ledger that began on version 1](bugs/version-1-ledger-cannot-be-exported.md): fixed.
+- [After a rotation of the memo key, an export paid the one row of its file again](bugs/memo-key-rotation-hides-export.md): fixed.
+- [Separate files of one row counted as one repeated file](bugs/one-row-files-count-as-one-file.md): fixed.
+- [A refusal called a reserved or corrected payment an equal, paid one](bugs/overlap-refusal-misstates-payment.md): fixed.
+- [One later equal payment still hid a repeated file from the command of 0.4.0](bugs/release-4-command-pays-hidden-file.md): fixed.
+- [The command of 0.4.0 could not retry a file with equal rows and one separate payment](bugs/release-4-retry-counts-own-attempts.md): fixed.
 
 ### Defects in tests
 

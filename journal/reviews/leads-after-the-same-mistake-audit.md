@@ -4,7 +4,7 @@ Independent testers (models) tested commit 7a472eb5 for an hour each, and five m
 
 ## Payment files
 
-The detection of a paid file under new IDs had 12 more double payments in these tests, all in its rules for what counts as a separate payment. Each fix added a condition, and four of those refused valid rows.
+The detection of a paid file under new IDs had 11 more double payments in these tests. Each fix added a condition, and four of those refused valid rows. [Some cases remain](../bugs/export-resembles-separate-payments.md).
 
 - A memo key rotation gives one file two origins. Once in 400 random histories, a row with a replaced ID then paid again.
 - Refusing 10,000 rows with 11 equal payments each takes 8.5 s instead of 1.3 s.
@@ -18,6 +18,8 @@ The detection of a paid file under new IDs had 12 more double payments in these 
 - `restore` drops the `archive/` of an unauthenticated backup. If every backup is one after a loss of every disk, the pruned entries are not restored.
 - With every node on `"share"`, the keepers' backups must be less than one retention period older than the newest.
 - More than about 64 lost memos can make `limitRanges` hide held entries. The backfill asks the parties for each lost memo in turn.
+- Seen once: with an unreadable `archive/`, `backup` exits with 0, omits every chunk and prints no warning. With two damaged segments, the first backup fails and the next succeeds.
+- A suspended party's stopped node is skipped, so a memo that only it has is given up.
 - A keeper's failed starts on a full disk shrank its reserve from 16 to 4 MiB. After a closing, a restored node serves no statement, and the manual names no step.
 - Held: 23 rounds of kills and power losses in the migration to disk format 5, six losses of every disk under load, and 73 rounds of restores around backfills.
 
@@ -34,5 +36,7 @@ The detection of a paid file under new IDs had 12 more double payments in these 
 ## Tokens and tests
 
 - An approval whose ID the administration key cancelled still shows its operation as `pending`.
+- A pipelined `OPTIONS *` with a body of many lines gets 431. 30,000 equal rows from the command of 0.4.0 took a node to 806 MB instead of 505.
+- `resent-message-reported-unpaid` failed its set-up in 4 of 32 runs, against 1 of 40 before the fixes: a node called itself cut off just after the ledger's start. That is not traced.
 - Through nginx at 1 Mbit/s, two of three uploads lost a second attempt.
 - About six tests of daily limits can fail if midnight in UTC falls within their second.

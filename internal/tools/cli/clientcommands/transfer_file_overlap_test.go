@@ -316,3 +316,16 @@ func TestKnownIssueAppendedRowsOfRelease040CountTheirOwnFile(t *testing.T) {
 	require.NoError(t, err)
 	testtier.RequireKnownIssue(t, "release-4-append-counts-own-payments", len(payments) > 0)
 }
+
+func TestExportOfAnAppendedFileStillPaysAgainBehindAnEqualPayment(t *testing.T) {
+	t.Parallel()
+	startLedger(t, 1).StartFinalizingWithHeartbeat()
+	lines := strings.SplitAfter(addIDs(formatRows("1", "2", "3")), "\n")
+	for rowCount := 1; rowCount <= 3; rowCount++ {
+		send := "transfer --file " + writeFile(t, "appended.csv", []byte(strings.Join(lines[:1+rowCount], "")))
+		require.Equal(t, rowCount, strings.Count(formatStatuses(runFile(t, send)), "final"))
+	}
+	require.Equal(t, "final final", formatStatuses(runFile(t, newExportCommand(t, "10 2"))))
+	statuses := formatStatuses(runFile(t, newExportCommand(t, "1 2 3 4 5 6 7")))
+	testtier.RequireKnownIssue(t, "export-resembles-separate-payments", strings.Count(statuses, "final") == 7)
+}
