@@ -26,3 +26,10 @@ No promise bounds a recovery from backups, so that step now waits up to 2 minute
 
 `TestRevocationOfAnApproverNamesTheCounterLegOfAChangedApproval` failed once under the race detector. The harness stopped and resumed a node while its own goroutine was finalizing, so that node missed a commit, and the next one panicked. The product was not involved.
 A restart now holds the test ledger's lock throughout.
+
+## Two set-ups that depended on the schedule
+
+- `TestRevocationOfAnUnknownNameFailsUntilANewStoreHasImportedTokens` once got 503 for its last revocation. A store dates its start by the ledger time at its first use, and the test ledger's time runs ahead with each block, so that start probably followed the token's creation.
+  Since [every store's start counts](silent-descendant-leg-pays.md), that is a gap. The fixture now confirms both stores' times before the first block.
+- `TestEntriesOfVersion1AreFetchedWithTheTimesThatAThirdOfTheSignersConfirm` once got a short page. A fetch does not wait for the slowest signer, so 20 fetches in no time can fill that signer's queue of six, and it then drops the request for which it is needed.
+  The test now lets the signers finish between fetches. A real export can meet the same delay of 10 s, without a wrong result.

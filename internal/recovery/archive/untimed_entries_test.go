@@ -45,21 +45,26 @@ func TestEntriesOfVersion1AreFetchedWithTheTimesThatAThirdOfTheSignersConfirm(t 
 			actual, err := reader.FetchEntries(t.Context(), 0, entryCount)
 			require.NoError(t, err)
 			require.Equal(t, encodeEntries(c.entries, ledger.AppendEntry), encodeEntries(actual, ledger.AppendEntry))
+			synctest.Wait()
 		}
 
+		synctest.Wait() // A fetch does not wait for the slowest signer, whose queue can be full of those requests.
 		c.nodes[3].stop()
 		startTime := time.Now()
 		for range 20 {
 			actual, err := reader.FetchEntries(t.Context(), 0, entryCount)
 			require.NoError(t, err)
 			require.Len(t, actual, entryCount)
+			synctest.Wait()
 		}
 		require.Less(t, time.Since(startTime), reader.responseTimeout)
 
+		synctest.Wait()
 		c.nodes[2].stop()
 		actual, err := reader.FetchEntries(t.Context(), 0, entryCount)
 		require.NoError(t, err)
 		require.Len(t, actual, 1, "only the first time has two witnesses")
+		synctest.Wait()
 		c.nodes[1].stop()
 		_, err = reader.FetchEntries(t.Context(), 0, entryCount)
 		require.ErrorIs(t, err, ErrKeepersUnavailable)

@@ -22,7 +22,11 @@ func newVersion4Ledger(t *testing.T, nodeCount int) *apitest.Ledger {
 }
 
 func newVersion4LedgerWithSecondary(t *testing.T) *apitest.Ledger {
-	return apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion4Fixture(4, 4, 4))
+	ledger := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion4Fixture(4, 4, 4))
+	for _, node := range ledger.Nodes { // Later blocks can put the ledger time ahead, which would date a store's start after its first tokens.
+		node.Tokens.ConfirmTime()
+	}
+	return ledger
 }
 
 func deleteTokensDirectory(t *testing.T, ledger *apitest.Ledger, node *apitest.Node) {
