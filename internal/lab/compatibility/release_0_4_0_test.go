@@ -66,6 +66,15 @@ func startVersion4Node(t *testing.T, directory, member string) (*client.Client, 
 	return startNode(t, nodeConfig), nodeConfig
 }
 
+// extractForIsolatedNode extracts archivePath so that member serves reads without peers.
+func extractForIsolatedNode(t *testing.T, archivePath, member string) (directory string, genesis []byte) {
+	directory, genesis = extractArchive(t, archivePath)
+	if archivePath != version4ArchivePath { // From disk format 5 on, a node recognizes the extracted directory as a copy.
+		require.NoError(t, node.AcceptStoredLedger(loadIsolatedConfig(t, directory, member).DataDirectory))
+	}
+	return directory, genesis
+}
+
 func requireBalances(t *testing.T, apiClient *client.Client, balances map[string]string) {
 	t.Helper()
 	for owner, expected := range balances {
@@ -103,7 +112,11 @@ func requireProblemStatus(t *testing.T, err error, expectedStatus int) {
 
 func TestVersion4PrunedDirectoryServesItsArchive(t *testing.T) {
 	t.Parallel()
-	directory, genesis := extractArchive(t, version4ArchivePath)
+	checkPrunedDirectory(t, version4ArchivePath)
+}
+
+func checkPrunedDirectory(t *testing.T, archivePath string) {
+	directory, genesis := extractForIsolatedNode(t, archivePath, "member-000")
 	apiClient, _ := startVersion4Node(t, directory, "member-000")
 	assertVersion4Node(t, apiClient, genesis, "member-000")
 	status, err := apiClient.GetStatus(newContext(t))
@@ -126,9 +139,13 @@ func TestVersion4PrunedDirectoryServesItsArchive(t *testing.T) {
 
 func TestVersion4SubscriberDirectoryAndItsBackupOpen(t *testing.T) {
 	t.Parallel()
+	checkSubscriberDirectoryAndBackup(t, version4ArchivePath)
+}
+
+func checkSubscriberDirectoryAndBackup(t *testing.T, archivePath string) {
 	const member = "member-004"
-	directory, genesis := extractArchive(t, version4ArchivePath)
-	restoredDirectory, _ := extractArchive(t, version4ArchivePath)
+	directory, genesis := extractForIsolatedNode(t, archivePath, member)
+	restoredDirectory, _ := extractArchive(t, archivePath)
 	subscriber, _ := startVersion4Node(t, directory, member)
 	for _, apiClient := range []*client.Client{
 		subscriber, startRestoredNode(t, restoredDirectory, member, bytes.NewReader(readFile(t, directory, member+".backup"))),
@@ -142,7 +159,11 @@ func TestVersion4SubscriberDirectoryAndItsBackupOpen(t *testing.T) {
 
 func TestVersion4TokenStoreOpens(t *testing.T) {
 	t.Parallel()
-	directory, genesis := extractArchive(t, version4ArchivePath)
+	checkTokenStore(t, version4ArchivePath)
+}
+
+func checkTokenStore(t *testing.T, archivePath string) {
+	directory, genesis := extractForIsolatedNode(t, archivePath, "member-001")
 	apiClient, nodeConfig := startVersion4Node(t, directory, "member-001")
 	assertVersion4Node(t, apiClient, genesis, "member-001")
 	tokens, err := apiClient.ListTokens(newContext(t))
@@ -164,7 +185,11 @@ func TestVersion4TokenStoreOpens(t *testing.T) {
 
 func TestVersion4LedgerResumesAndItsHalfSentFilePaysOnlyTheRest(t *testing.T) {
 	t.Parallel()
-	directory, genesis := extractArchive(t, version4ArchivePath)
+	checkResumedLedger(t, version4ArchivePath)
+}
+
+func checkResumedLedger(t *testing.T, archivePath string) {
+	directory, genesis := extractArchive(t, archivePath)
 	clock := newClockAfterGenesis(t, genesis, 48*time.Hour)
 	var signers []*client.Client
 	for _, nodeConfig := range loadSignerConfigs(t, directory) {
@@ -198,7 +223,11 @@ func TestVersion4LedgerResumesAndItsHalfSentFilePaysOnlyTheRest(t *testing.T) {
 
 func TestVersion4ReceiptsEpochsAndExportVerify(t *testing.T) {
 	t.Parallel()
-	directory, genesis := extractArchive(t, version4ArchivePath)
+	checkReceiptsEpochsAndExport(t, version4ArchivePath)
+}
+
+func checkReceiptsEpochsAndExport(t *testing.T, archivePath string) {
+	directory, genesis := extractArchive(t, archivePath)
 	for name, expected := range map[string][]any{
 		"applied": {"final", "", "12.50", "Invoice 17, Åsa Berg"}, "return": {"final", "FOCR", "2.50", ""}, "rejected": {"rejected", "AM04", "5000.00", "Rejected"},
 		"timeout": {"rejected", "AB05", "1.00", "Timed out"}, "expired": {"expired", "AB03", "1.00", "Expired"},
@@ -211,9 +240,13 @@ func TestVersion4ReceiptsEpochsAndExportVerify(t *testing.T) {
 }
 
 func TestVersion4SuccessorOpensAndKnowsOldIDsAndPayments(t *testing.T) {
-	testtier.RequireFull(t) // An isolated node without an entry takes about 12 s to serve a read.
 	t.Parallel()
-	directory, _ := extractArchive(t, version4ArchivePath)
+	checkSuccessor(t, version4ArchivePath)
+}
+
+func checkSuccessor(t *testing.T, archivePath string) {
+	testtier.RequireFull(t) // An isolated node without an entry takes about 12 s to serve a read.
+	directory, _ := extractArchive(t, archivePath)
 	directory = filepath.Join(directory, "successor")
 	// An isolated node with an empty ledger serves no read otherwise.
 	require.NoError(t, node.AcceptStoredLedger(loadIsolatedConfig(t, directory, "member-001").DataDirectory))
