@@ -23,7 +23,7 @@ Twelve simulated attacks at the full load of large transfers still have no refus
 **What is left.** The same tester had two further leads, which were compared with the router from before both fixes.
 
 - **Far too slow execution still collapses, and somewhat worse than before.** Seven simulated signers on `wan` get 7,900 large transfers/s, and execute a byte in 60 or 90 ns. In two seeds each, the slowest transfer took
-  32, 34, 43 and 42 s before, and takes 35, 42, 44 and 52 s, with fewer refusals. Returning to the slow average of the usual load at a checkpoint age of 7 s gave 27, 34, 52 and 44 s, which is no clear gain, and was dropped. No test covers this.
+  32, 34, 43 and 42 s before, and takes 35, 42, 44 and 52 s, with fewer refusals. Returning to the slow average of the usual load at a checkpoint age of 7 s gave 27, 34, 52 and 44 s, which is no clear gain, and was dropped. `TestFarTooSlowExecutionOfLargeMemosStillMissesThePromise` shows it.
 - **Beside a crashed third, an overload of up to about 20,000/s stays unconfirmed,** because the trimmed load omits a third of all producers from those that run. That is unchanged: two simulated seeds took 25 and 19 s before, and take 21 and 19 s.
   Five overloads of small transfers at 12,000 to 16,000/s have equal results in the model.
 
