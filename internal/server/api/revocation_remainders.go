@@ -64,15 +64,17 @@ func (s *submissionService) findFenceCoverageTime(credentials []protocol.Credent
 	return time.UnixMilli(math.MaxInt64)
 }
 
-// findRecentNodeRemovalTime returns when the ledger last removed one of the member's nodes, or zero if nothing that such a node
-// signed can still execute.
+// findRecentNodeRemovalTime returns when the ledger last removed one of the member's several nodes, or zero if nothing that such
+// a node signed can still execute. A replaced identity key counts as a removal, since another machine can have the new one.
 func (s *submissionService) findRecentNodeRemovalTime() time.Time {
-	activeCount := s.Store.CountRecentNodes(s.Network, s.Self, 0, time.UnixMilli(math.MaxInt64))
-	for _, transition := range slices.Backward(s.Store.GetTransitions()) {
+	for number, transition := range slices.Backward(s.Store.GetTransitions()) {
 		endTime := s.Network.GetSlotTime(transition.Certificate.Checkpoint.Slot)
 		if !s.mayPayFrom(endTime.Add(protocol.MaxFinalityLag)) {
 			break
-		} else if s.Store.CountRecentNodes(s.Network, s.Self, 0, endTime) > activeCount {
+		}
+		epoch, _ := s.Network.GetEpoch(uint32(number)) // Every ended epoch is known.
+		keys, nextKeys := epoch.ListIdentityKeys(s.Self), transition.Configuration.ListIdentityKeys(s.Self)
+		if len(keys) > 1 && slices.ContainsFunc(keys, func(key protocol.PublicKey) bool { return !slices.Contains(nextKeys, key) }) {
 			return endTime
 		}
 	}
@@ -92,7 +94,7 @@ func (s *submissionService) describeRecordGap(gap tokenstore.RecordGap) []string
 	if !s.mayPayFrom(endTime) {
 		return nil
 	}
-	subject := "any token that it created or payment that it approved and that a new or restored tokens directory lacks, or that only a removed node recorded"
+	subject := "any token that it created or payment that it approved and that a new or restored tokens directory lacks, or that only a removed node recorded, or one whose identity key was replaced"
 	if gap.AwaitsPeer {
 		subject = "any payment that it approved at another node of the member, unless that node runs this release and responds"
 	} else if gap.AwaitsPeerTokens && s.mayPayFrom(gap.DescendantsEndTime) {
