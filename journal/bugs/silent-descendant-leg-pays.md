@@ -13,6 +13,8 @@ If a descendant arrives during the request, the repeat fences it.
 
 **Cost.** On version 4, and for `max_lifetime_ms` after it, such a revocation takes effect but gets 503 at a node that has restarted while another is down, and for `max_lifetime_ms` after any node's tokens directory is new or restored. Beside a node of release 0.4.0 it takes up to 2 s longer.
 
+**Later.** The tokens of a node of release 0.4.0 [no longer suffice](replaced-secondary-leg-pays.md).
+
 **Left.** A node that goes back to release 0.4.0 still counts as upgraded until the revoking node restarts. A token that this process has created is exempt from the rules on nodes that it has never heard, and on removed ones.
 
 **Tests.** `TestVersion4RevocationFailsWhileANodeOfRelease4MayHaveAnUnknownDescendant`, `TestVersion4RevocationFailsWhileADescendantAtARemovedNodeCanPay`, `TestVersion4RevocationFailsAfterAnotherNodeHasLostItsTokens`.

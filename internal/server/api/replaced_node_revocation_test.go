@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -75,4 +77,31 @@ func TestVersion4RevocationFailsWhileADescendantAtAReplacedNodeCanPay(t *testing
 			require.NoError(t, revokeToken())
 		})
 	}
+}
+
+func TestVersion4RevocationFailsBesideAnEmptiedNodeThatSendsNoReport(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	ledger := newVersion4LedgerWithSecondary(t)
+	revoking, emptied := ledger.Nodes[0], ledger.Nodes[1]
+	emptiedKey := ledger.GetNetwork().GetCurrentEpoch().ListIdentityKeys(0)[1]
+	sendTokens := func() { // Like release 0.4.0, this export has no report.
+		for _, part := range must(emptied.Tokens.ExportStateWhileBehind()) {
+			require.NoError(t, revoking.Tokens.ImportState(emptiedKey, part))
+		}
+	}
+	stolen := emptied.Tokens.FindToken(connectWithToken(t, emptied, clerkRequest).Token)
+	sendTokens()
+	must(emptied.Tokens.CreateToken(stolen, client.TokenRequest{Name: "child", Scopes: clerkRequest.Scopes}, nil, 0))
+	deleteTokensDirectory(t, ledger, emptied)
+	ledger.SendTokens(revoking, emptied)
+	ledger.StartFinalizingWithHeartbeat()
+	sentAt := time.Time{}
+	err := runInBackground(func() error { return getError(revoking.Client.RevokeToken(t.Context(), "clerk")) }, func() {
+		if time.Since(sentAt) > time.Second {
+			sendTokens()
+			sentAt = time.Now()
+		}
+	})
+	require.ErrorContains(t, err, "under release 0.4.0 at another node of the member")
 }

@@ -98,7 +98,7 @@ func (s *submissionService) describeRecordGap(gap tokenstore.RecordGap) []string
 	if gap.AwaitsPeer {
 		subject = "any payment that it approved at another node of the member, unless that node runs this release and responds"
 	} else if gap.AwaitsPeerTokens && s.mayPayFrom(gap.DescendantsEndTime) {
-		return []string{"any token that it created under release 0.4.0 at another node of the member, until that node responds or the payment key is revoked"}
+		return []string{"any token that it created under release 0.4.0 at another node of the member, until that node runs this release, has caught up and responds, or the payment key is revoked"}
 	}
 	return []string{fmt.Sprintf("%s, until %s or the revocation of the payment key",
 		subject, time.UnixMilli(endTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs).UTC().Format(time.RFC3339Nano))}

@@ -92,19 +92,11 @@ func TestVersion4RevocationFailsWhileANodeOfRelease4MayHaveAnUnknownDescendant(t
 	revokeToken := func() error { return getError(revoking.Client.RevokeToken(ctx, "clerk")) }
 	require.ErrorContains(t, revokeToken(), "another node of the member")
 
-	sentAt := time.Time{}
-	require.NoError(t, runInBackground(func() error {
-		if revokeToken() == nil { // A request during which the child arrives asks for a repeat.
-			return nil
-		}
-		return revokeToken()
-	}, func() {
-		if time.Since(sentAt) > time.Second {
-			sendTokens()
-			sentAt = time.Now()
-		}
-	}))
+	sendTokens()
+	require.ErrorContains(t, revokeToken(), "another node of the member", "an export without a report can stem from a new tokens directory")
 	require.True(t, revoking.GetStore().GetHead().Records.IsFenced(0, released.Tokens.FindToken(child.Secret).GetCredential()))
+	ledger.SendTokens(released, revoking)
+	require.NoError(t, revokeToken())
 }
 
 func TestVersion4RevocationFailsWhileADescendantAtARemovedNodeCanPay(t *testing.T) {

@@ -48,7 +48,7 @@ type RecordGap struct {
 	DescendantsEndTime, ApprovalsEndTime time.Time
 	// AwaitsPeer is set if ApprovalsEndTime results from another node that has not sent its approvals.
 	AwaitsPeer bool
-	// AwaitsPeerTokens is set if DescendantsEndTime results from another node that may have run release 0.4.0, and has not sent its tokens.
+	// AwaitsPeerTokens is set if DescendantsEndTime results from another node that may run release 0.4.0, since it has sent no storeReport.
 	AwaitsPeerTokens bool
 	// hasApprover is set if one of the tokens can approve. The record of an approval expires, but its transfer can stay reserved.
 	hasApprover bool
@@ -79,7 +79,7 @@ func (s *Store) FindRecordGap(ledger Ledger, name string, requestTime, nodeRemov
 	gap.DescendantsEndTime = selectEndTime(descendantsEndTime, func(token *Token) bool {
 		return !token.isFromThisRun.Load() && canCreatePayer(token)
 	})
-	if isUnknown, wasHeard := s.mayLackTokensOfRelease4(requestTime); isUnknown { // Such a node honors a descendant until it gets that one's revocation.
+	if isUnknown, wasHeard := s.mayLackTokensOfRelease4(); isUnknown { // Such a node honors a descendant until it gets that one's revocation.
 		endTime := selectEndTime(s.config.GetTime().Add(protocol.MaxFinalityLag), func(token *Token) bool {
 			return (wasHeard || !token.isFromThisRun.Load()) && canCreatePayer(token)
 		})
@@ -122,19 +122,17 @@ func (s *Store) listRestoreTimes(since time.Time) (ownTime time.Time, peerTimes 
 	return cmp.Or(s.getRestoreTimeLocked(), s.config.GetTime()), peerTimes, hasAllReports
 }
 
-// mayLackTokensOfRelease4 reports whether another node has sent neither a storeReport since this one started, nor its tokens from since on.
-// wasHeard is set if such a node has sent anything.
-func (s *Store) mayLackTokensOfRelease4(since time.Time) (isUnknown, wasHeard bool) {
-	const exportDuration = 200 * time.Millisecond // Without a report, only a pause shows the last part.
+// mayLackTokensOfRelease4 reports whether another node has sent no storeReport since this one started. The tokens that it sends
+// prove nothing without one, because its store can be new or restored. wasHeard is set if such a node has sent anything.
+func (s *Store) mayLackTokensOfRelease4() (isUnknown, wasHeard bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.IsShared() {
 		return false, false
 	}
 	for _, peer := range s.config.ListPeers() {
-		importTime := s.importTimes[peer]
-		if s.peerReports[peer].completionTime.IsZero() && (importTime.Before(since) || s.config.GetTime().Sub(importTime) < exportDuration) {
-			isUnknown, wasHeard = true, wasHeard || !importTime.IsZero()
+		if s.peerReports[peer].completionTime.IsZero() {
+			isUnknown, wasHeard = true, wasHeard || !s.importTimes[peer].IsZero()
 		}
 	}
 	return isUnknown, wasHeard

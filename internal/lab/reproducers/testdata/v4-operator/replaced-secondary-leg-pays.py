@@ -1,6 +1,7 @@
 """A descendant's counter leg pays after a successful revocation, if the removed secondary that knew it was registered again on a new machine.
 
 The new node runs 0.4.0, or this release with --upgraded. --control registers no new secondary. --other-number registers it as number 2.
+--emptied restarts the old secondary without its tokens directory instead, and changes nothing on the ledger.
 """
 from operator_support import *
 
@@ -22,10 +23,15 @@ with create_workspace() as workspace:
     require(status == 200, f"the counter leg returned {status}: {exchange['counter_leg']}")
     devnet.stop_node(secondary, signal.SIGTERM)
     upgrade_node(devnet, primary)
-    result = run_governance(devnet, primary, "remove-secondary", 1)
-    require(result.returncode == 0, result.stderr)
-    time.sleep(2)
-    if not IS_CONTROL:
+    if "--emptied" in sys.argv:
+        shutil.rmtree(Path(devnet.nodes[secondary]["log_file"]).parent / "tokens")
+        devnet.start_node(secondary)
+        wait_until_all_ready(devnet, [secondary])
+    else:
+        result = run_governance(devnet, primary, "remove-secondary", 1)
+        require(result.returncode == 0, result.stderr)
+        time.sleep(2)
+    if not IS_CONTROL and "--emptied" not in sys.argv:
         add_secondary(devnet, primary, 2 if "--other-number" in sys.argv else 1, binary=None if "--upgraded" in sys.argv else previous)
     results = []
     if not wait_until(lambda: results.append(run_client(devnet, primary, "token", "revoke", "stolen")) or results[-1].returncode == 0, 30):
