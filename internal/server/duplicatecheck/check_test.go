@@ -75,10 +75,14 @@ func (l *testLedger) ReadBlock(hash protocol.Hash) (*protocol.Block, error) {
 }
 
 func (l *testLedger) startNode(memoKeys ...[32]byte) *testNode {
+	return l.startNodeOnFS(vfs.NewMem(), memoKeys...)
+}
+
+func (l *testLedger) startNodeOnFS(fs vfs.FS, memoKeys ...[32]byte) *testNode {
 	network := protocol.NewNetwork(l.fixture.Genesis)
 	index := duplicatecheck.Index{Keyring: must(memo.NewKeyring(network, 0, memoKeys))}
 	node := &testNode{index: index, network: network, store: must(statestore.Open(statestore.Config{
-		Directory: "state", FS: vfs.NewMem(), Network: network, Blocks: l,
+		Directory: "state", FS: fs, Network: network, Blocks: l,
 		NewReferences: func(*protocol.Network) (memberhistory.References, error) {
 			return memberhistory.References{
 				Extract: func(entry ledger.Entry) []string {

@@ -136,7 +136,7 @@ func (c *Check) findEqualPayment(transfer *protocol.Operation, q *query) (*Payme
 	if payment == nil && err == nil && q.isStatedFile {
 		payment, err = search.findStatedPayment()
 	}
-	if err == nil && search.matchCount > 0 {
+	if err == nil { // A search without a match can be long too, since it reads the equal entries that follow the checkpoint.
 		c.paymentsByQuery[*q] = payment
 	}
 	return payment, err
