@@ -50,7 +50,8 @@ type EqualEntry struct {
 	ID       protocol.OperationID
 	Position uint64
 	Slot     protocol.Slot
-	Origin   protocol.Origin
+	// Origin is the result of identifyFile.
+	Origin protocol.Origin
 	// Payment is the attempt or its retry, or nil if all of them are unpaid.
 	Payment *Payment
 }

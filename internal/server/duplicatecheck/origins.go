@@ -29,6 +29,16 @@ func hasSameReference(left, right protocol.Origin) bool {
 	return hasReference(left) && [referenceHashSizeBytes]byte(left[:]) == [referenceHashSizeBytes]byte(right[:])
 }
 
+// identifyFile returns one value for all origins of a file's stated IDs. It omits the hash of the reference or content,
+// because that of the content changes with the memo key. Only the zero Origin has the zero result.
+func identifyFile(origin protocol.Origin) protocol.Origin {
+	if !isDerivedOrigin(origin) && hasReference(origin) {
+		clear(origin[:referenceHashSizeBytes])
+		origin[0] = referenceOriginBit
+	}
+	return origin
+}
+
 // hashOrigin returns the zero Origin exactly for the empty name.
 func hashOrigin(name string) (origin protocol.Origin) {
 	if name != "" {

@@ -202,8 +202,8 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 // equalMatch is an equal entry with a stated ID.
 type equalMatch struct {
 	EqualEntry
-	hasOrigin     bool
-	keyGeneration uint8
+	hasOrigin   bool
+	fingerprint protocol.Fingerprint
 }
 
 // listLatestMatches returns the equal entries, latest first, up to the first that is neither recent nor from the file of latest.
@@ -218,14 +218,15 @@ func (s *transferSearch) listLatestMatches(latest *Payment) (matches []equalMatc
 			continue
 		}
 		fingerprint, hasOrigin := earlier.GetFingerprint()
-		if len(matches) == maxFilePositionCount || (fingerprint.Origin != paid.Origin && !s.isRecent(&Payment{Entry: entry})) {
+		file := identifyFile(fingerprint.Origin)
+		if len(matches) == maxFilePositionCount || (file != identifyFile(paid.Origin) && !s.isRecent(&Payment{Entry: entry})) {
 			break
 		}
 		payment, err := s.followRetries(entry)
 		if err != nil {
 			return nil, err
 		}
-		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Slot: entry.Slot, Origin: fingerprint.Origin, Payment: payment}, hasOrigin, fingerprint.KeyGeneration})
+		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Slot: entry.Slot, Origin: file, Payment: payment}, hasOrigin, fingerprint})
 	}
 	return matches, nil
 }
@@ -247,7 +248,7 @@ func (s *transferSearch) listEarlierPayments(latest *Payment, matches []equalMat
 		if s.isExempt(match.Slot) || !s.isWithin(s.getWindow(), match.Slot) {
 			break
 		} else if match.Position < latest.Position && match.Payment != nil && match.hasOrigin && !s.allowsEqual {
-			match.Payment.MayBeSeparate = !s.sharesReference(match.Origin, match.keyGeneration)
+			match.Payment.MayBeSeparate = !s.sharesReference(match.fingerprint.Origin, match.fingerprint.KeyGeneration)
 			payments = append(payments, match.Payment)
 		}
 	}
@@ -259,7 +260,7 @@ func (s *transferSearch) listEarlierPayments(latest *Payment, matches []equalMat
 func listFilePositions(payment *Payment, matches []equalMatch) (positions []uint64) {
 	paid, _ := payment.Operation.GetAttempt().GetFingerprint()
 	for _, match := range matches {
-		if match.Origin == paid.Origin {
+		if match.Origin == identifyFile(paid.Origin) {
 			positions = append(positions, match.Position)
 		}
 	}
