@@ -18,6 +18,9 @@ and refuses a false one with `AM09`. In version 5, a return that states a total 
 | Packed totals without a limit | About 8 bytes each, but one member could then grow every node's memory without a bound. |
 | A filter of the positions that had a return | It fills up, and then refuses honest returns for good, which is the bug that the stated total fixed. |
 
+**No fix is possible through version 5.** The outcome of the return follows from the state and the batch alone, and after the eviction a true and a false total meet the same state.
+Each design above changes that state or the return's bytes. Honest producers cannot drop the batch instead: only the two parties index a transfer's returns, and a creditor that produces blocks includes its own.
+
 **Cost.** On version 5, another member's node refuses a return that states a total.
 
 **Tests.** `TestFalseTotalPaysAtNoNode`. `TestKnownIssuesOfTheAPIStillShow/evicted-total-permits-excess-return` shows what is open.

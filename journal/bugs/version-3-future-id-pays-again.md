@@ -11,4 +11,9 @@
 **Open.** A faulty producer, or a faulty relay if the producers have pruned the entry, still pays it. The state has no trace of such an ID. Execution could require [the suffix](unverifiable-id-pays-twice.md) in every unattested ID,
 but that would end the failover of all existing clients on such a ledger, for good. The audit lists the ID.
 
+**No fix is possible through version 5.** The faulty producer's block is valid, and execution must pay an ID that the state does not have. Two ways around that were considered, and not built:
+
+- Signers that find the old entry could refuse to certify the block. Signers that have pruned it would certify, so the result would depend on their retention, and one such batch could stall finality.
+- The member's node could send a cancellation of the ID, so that the duplicate window has it when its time comes. The paid ID would then have a second, `cancelled` entry with a valid receipt, and a producer could still order the payment first.
+
 **Tests.** `TestBatchMayRepeatAnIDThatVersion3PaidAheadOfItsTime`. `TestIDThatVersion3PaidAheadOfItsTimeStillNeedsNoAttestation` shows what is open.

@@ -334,7 +334,7 @@ func checkFileOutcome(results []paymentfile.Result, skipWait bool, sendErr error
 		case paymentfile.StatusUnsent, paymentfile.StatusUnknown:
 			openCount++
 		case paymentfile.StatusUndetermined:
-			return errors.Join(errors.New("an undetermined payment may be paid; look up its ID at the node of another member"), sendErr)
+			return errors.Join(errors.New("an undetermined payment may be paid, unless its detail rules that out; look up its ID at the node of another member"), sendErr)
 		default:
 			failedCount++
 		}
