@@ -24,7 +24,7 @@ func (d driver) StartTimer(delay time.Duration, run func()) broadcast.Timer {
 		select {
 		case <-d.run.done:
 		default:
-			run()
+			d.timerCallbacks.runCallback(run)
 		}
 	})
 }

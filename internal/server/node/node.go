@@ -64,6 +64,8 @@ type node struct {
 	done         <-chan struct{}
 	closers      []io.Closer // In the order of opening.
 
+	timerCallbacks callbackGroup // Those of every replica.
+
 	isMigrationDeferred bool // The result of migrateDirectory.
 	continuity          ledgerContinuity
 

@@ -38,6 +38,7 @@ func (n *node) closeComponents(runErr error) error {
 			err = errors.Join(failure, err)
 		}
 	}
+	n.timerCallbacks.closeGroup()
 	for _, closer := range slices.Backward(n.closers) {
 		if closeErr := closer.Close(); closeErr != nil && !errors.Is(closeErr, net.ErrClosed) {
 			addFailure(closeErr)
