@@ -95,6 +95,7 @@ func TestFinalRepeatMayBeRefusedOnlyInAnUndecodedBulkRequest(t *testing.T) {
 		return r
 	}, map[string]func(*record){
 		"nothing served": func(r *record) { r.responses[expiredResponse].origin = newOrigin(0, 4) },
+		"served later":   func(r *record) { r.responses[expiredResponse].origin = newOrigin(0, 18) },
 		"no wait":        func(r *record) { getLastResponse(r).receivedAt = getLastResponse(r).sentAt },
 		"not retryable":  func(r *record) { getLastResponse(r).problem.IsRetryable = false },
 		"another code":   func(r *record) { getLastResponse(r).problem.Code = client.CodeStalled },

@@ -84,6 +84,16 @@ func TestSaturatedThirdCausesNoRefusalElsewhere(t *testing.T) {
 	}
 }
 
+func TestSaturatedThirdCausesNoRefusalInTheSeedsThatFailedInRelease040(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	for _, seed := range []uint64{65, 67, 69} {
+		if refused := listRefusalsBesideASaturatedThird(t, seed, 100, 0); len(refused) > 0 {
+			t.Errorf("seed %d: expected refusals at most at the slow members, actual ones at %v", seed, refused)
+		}
+	}
+}
+
 func TestStepBesideASaturatedThirdStillCausesAFalseOverload(t *testing.T) {
 	testtier.RequireFull(t)
 	t.Parallel()
