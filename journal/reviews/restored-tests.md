@@ -1,7 +1,7 @@
 # Review of the restored tests
 
 An audit of release 0.4.0 listed 23 tests and checks that had become weaker. A reviewer (a model) that made none of the later changes compared each with the audit's requirement, at commit 9e9a0ff5.
-**13 were restored, 6 partly, and 4 not;** [the last section](#the-second-restoration) has the later state of those ten. Each fault was planted in a temporary copy of one file. Every test that caught one passes without it. Each ran once, at a load average above 100 on 32 cores.
+**13 were restored, 6 partly, and 4 not;** [the second restoration](#the-second-restoration) has the later state of those ten, and [the second review](#the-second-review) that of all. Each fault was planted in a temporary copy of one file. Every test that caught one passes without it. Each ran once, at a load average above 100 on 32 cores.
 
 | Row | Test or check | Verdict | Planted fault, or what is missing |
 |---|---|---|---|
@@ -43,7 +43,7 @@ Row 3 had none in the snapshot package, row 5 ran one of its packet tests, and r
 
 ## The second restoration
 
-A model then restored the remaining rows and the tests that had become weaker since. It planted the faults itself, so **nobody else has reviewed these yet.**
+A model then restored the remaining rows and the tests that had become weaker since. It planted the faults itself. The second review covers the first table; of the second, it covers only [the edits of the promise check and of CI](edits-before-the-last-release.md).
 
 | Row | Now | Planted fault |
 |---|---|---|
@@ -70,3 +70,33 @@ A model then restored the remaining rows and the tests that had become weaker si
 | `empty-blocks-prevent-growth` had no test. | [It has one](../bugs/empty-blocks-prevent-growth.md). | The smallest block sets the growth: caught. |
 
 `TestSubscribersOn20MbitKeepTheLatency` still pools three seeds on version 5.
+
+## The second review
+
+Another reviewer (a model), which had made none of these changes, compared all 23 rows with the audit at commit 144c8ea8, and planted at least one fault for each.
+Each fault ran once, in a temporary copy, at a load average of up to 60 on 32 cores. The unchanged tests were not rerun without it; each failure's message matched its fault.
+**Four rows missed a fault that a new test or case now catches: 1, 4, 9 and 14.** Rows 1, 8, 12, 14 and 17 to 21 remain weaker than their earliest form, as the last column says.
+
+| Row | Planted fault | Result | Still weaker |
+|---|---|---|---|
+| 1 | No timeouts for slow blocks. No demotions. | The crash on TCP catches the first. `TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency` **missed** the second, and the expected failure accepts any latency above its limits. The new `TestAttacksBesideAFaultyThirdOnTCPSettleInMostRuns` catches it. | Attacks with loss on TCP, an open bug. The new test bounds only a median on 10 nodes; 4 of its 18 runs exceed 12 s, one with 19.8 s on version 4. The other two tests got no fault, and have no bound there. |
+| 2 | No check of an offer's signature. One confirmation fewer. The last epoch ignored. | Caught by `TestOffersOfRetiredKeysAreNotCounted`, `TestJoinWaitsWhileOnlyRetiredKeysRespond` and `TestRetiredKeysCannotAttestASnapshot`, in this order. | |
+| 3 | From version 4 on: no check of a chunk's hash, and no gap after a snapshot. | Both caught in the quick tier. | |
+| 4 | No wait for the outbox's time. A search without its removal of duplicates. | The first caught. The second **missed**, as in the first review; the new `TestSearchListsEachTransferOnceIfItBecomesFinalDuringTheRequest` catches it. | |
+| 5 | Refusals for 150 ms of each second | Caught by all three tests. | |
+| 6 | `inter` of 400 ms with TLS. `verify none`. | Both caught. | |
+| 7 | A late checkpoint ends the hold. A hold of 5 s. | Caught by the detector's scenario, and by `TestSlowOwnLinkDoesNotEndTheHoldAfterALag`. | |
+| 8 | Datagrams despite blocked UDP, in the simulator and on real packets | Both expected failures report that the bug is gone, so each depends on TCP. | `large-attack-fills-slow-links` keeps 150 Mbit/s. `lossy-near-producer-delays-bulk` has no test. |
+| 9 | No demotions. `peakLoadFactor` of 3, 3.5 and 4 instead of 4.5. | The first two caught. Seed 0 **missed** 3.5 and 4. The seeds 65, 67 and 69 pass again, and catch both in the new `TestSaturatedThirdCausesNoRefusalInTheSeedsThatFailedInRelease040`. Seed 0 also passes if every node reports 200 ms more queue delay. | |
+| 10 | The fsync of a directory fails on the disk only. | Caught by all three packages of the stage; the first two pass in memory. | Only one test each of `statestore` and `outboxservice` failed, since most use a file system in memory. |
+| 11 | No directory ID at the first start | Caught. | |
+| 12 | The search hides the ended epoch. | Caught by `TestSearchForASnapshotHidesNoEndedEpoch`. | The original test still waits 2 minutes. |
+| 13 | The exemption includes the activation's position. | Caught. | |
+| 14 | The acknowledgment may be at another node, any response, or at any later time. | Two caught. The third **missed**; the new case "served later" catches it. | No metric. A node that serves other requests, and wrongly refuses a bulk repeat after 2 s, is exempt. |
+| 15 | `DS02` without a request of the fenced token. Version 4's tolerance on version 3. | Both caught. | |
+| 16 | No warning on version 4 | Caught. | |
+| 17 | A balance derived across a gap. A torn tail refused. No cache of absent keys. The archive's cache without its lock. | Each of the four quick cases catches its fault, and the race detector the last. | The other tests of the archive keep one thread. |
+| 18 | Subscribers get 3 and 10 times their memos, in the simulator's model of sizes. | 3 times keeps the limit. 10 times is caught, and only by the test at the documented maximum. | It is simulated, and pools three seeds on version 5. `bench` is unchanged. |
+| 19 | A third of the views bypass the relays. A router gets an eighth of a block. | Caught at 45 and 75 signers, and by both tests of the file. | The file's limits at the default genesis, an open bug. |
+| 20 | No evasion. No private branch in `periodic-late-branch`. | Both caught on each version. | A revelation may take three seeds. |
+| 21 | The primary drops a handoff. The excluded node never refuses. | Both caught by all three tests. | The refusal has 3 s, and was immediate at first. |
