@@ -189,6 +189,29 @@ func (b *Block) MergeEnvelopes(other *Block) *Block {
 	if slices.EqualFunc(b.Batches, other.Batches, (*Batch).hasEnvelopesIn) {
 		return b
 	}
+	return b.copyWithEnvelopes(func(batchIndex, index int) []byte {
+		if source := &other.Batches[batchIndex].Operations[index]; !source.LacksEnvelope() {
+			return source.Memo
+		}
+		return nil
+	})
+}
+
+// AttachEnvelopes returns a copy of b that also has each envelope that findEnvelope, which may return nil, has for an
+// operation that lacks one. It returns b if there is none.
+func (b *Block) AttachEnvelopes(findEnvelope func(*Operation) []byte) *Block {
+	for _, batch := range b.Batches {
+		for index := range batch.Operations {
+			if operation := &batch.Operations[index]; operation.LacksEnvelope() && findEnvelope(operation) != nil {
+				return b.copyWithEnvelopes(func(batchIndex, index int) []byte { return findEnvelope(&b.Batches[batchIndex].Operations[index]) })
+			}
+		}
+	}
+	return b
+}
+
+// copyWithEnvelopes calls getEnvelope for each operation that lacks its envelope. It returns b if a result does not match.
+func (b *Block) copyWithEnvelopes(getEnvelope func(batchIndex, index int) []byte) *Block {
 	merged, err := DecodeFilteredBody(b.Header, b.getFilteredBody())
 	if err != nil {
 		return b
@@ -196,8 +219,8 @@ func (b *Block) MergeEnvelopes(other *Block) *Block {
 	merged.filteredBody = nil
 	for batchIndex, batch := range merged.Batches {
 		if err := batch.attachEnvelopes(func(index int) []byte {
-			if source := &other.Batches[batchIndex].Operations[index]; batch.Operations[index].LacksEnvelope() && !source.LacksEnvelope() {
-				return source.Memo
+			if batch.Operations[index].LacksEnvelope() {
+				return getEnvelope(batchIndex, index)
 			}
 			return nil
 		}); err != nil {

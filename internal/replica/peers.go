@@ -50,6 +50,8 @@ type peerHandler struct {
 	subscriptionClient *subscription.Client
 	// filteredHistoryRequest is the latest request of a holder for filtered blocks, or nil.
 	filteredHistoryRequest atomic.Pointer[catchup.BlockRequest]
+	// findRestoredEnvelope is that of Config.
+	findRestoredEnvelope func(*protocol.Operation) []byte
 }
 
 func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
@@ -57,7 +59,7 @@ func newPeerHandler(config Config, send func(protocol.Envelope)) *peerHandler {
 	h := &peerHandler{
 		network: network, self: config.Core.Self, driver: driver, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		allowances: allowances{network: network, byPeer: map[protocol.MemberIndex]*peerAllowance{}},
-		voteFilter: votefilter.New(network, protocol.VerifyAll), deferred: newDeferredFrames(),
+		voteFilter: votefilter.New(network, protocol.VerifyAll), deferred: newDeferredFrames(), findRestoredEnvelope: config.FindRestoredEnvelope,
 		blockVerifier: blockVerifier{network: network, sampleSecret: config.SampleSecret, forgedBlocks: map[protocol.MemberIndex][]protocol.Hash{}},
 	}
 	h.voteBatcher = votefilter.NewBatcher(votefilter.BatcherConfig{

@@ -66,6 +66,8 @@ type Config struct {
 	SampleSecret [16]byte
 	// RunReconstruction is that of broadcast.Config, and RunCoding of repair.Config.
 	RunReconstruction func(run func())
+	// FindRestoredEnvelope, unless nil, is that of outbox.Machine.
+	FindRestoredEnvelope func(*protocol.Operation) []byte
 	// Coder, RepairCoder, Registerer and Logger may be nil.
 	Coder       broadcast.Coder
 	RepairCoder repair.Coder

@@ -63,6 +63,9 @@ func (h *peerHandler) handleFilteredResponse(from protocol.MemberIndex, response
 		return nil
 	}
 	block := response.DecodeBody()
+	if block != nil && response.IsCertifiedAncestor && h.findRestoredEnvelope != nil && !block.HasEnvelopesOf(h.getMember()) {
+		block = block.AttachEnvelopes(h.findRestoredEnvelope)
+	}
 	switch isPartial := block != nil && !block.HasEnvelopesOf(h.getMember()); {
 	case isPartial && response.IsCertifiedAncestor:
 		h.deliverMessage(from, &catchup.PartialBlockResponse{CertifiedBlockResponse: catchup.CertifiedBlockResponse{Block: block}})

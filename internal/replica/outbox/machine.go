@@ -6,6 +6,7 @@ package outbox
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -122,6 +123,9 @@ type Machine struct {
 	sequencer *rowSequencer
 	resolver  *recordResolver
 	restored  restoredLog
+
+	// restoredEnvelopes is nil once no entry can need them.
+	restoredEnvelopes atomic.Pointer[restoredEnvelopes]
 
 	metrics *metrics
 	router  *Router // Only its published status is read.

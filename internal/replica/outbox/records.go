@@ -199,6 +199,7 @@ func (m *Machine) ApplyCommit(diffs []*ledger.Diff, forwarded []*protocol.Batch)
 	m.sequencer.advanceSequences()
 	m.sequencer.releaseRows()
 	m.copyRestoredDecisions()
+	m.dropRestoredEnvelopesIfCurrent()
 	m.metrics.sequenceBytes.Set(float64(m.final.Records.CountSequenceBytes()))
 	m.metrics.setBacklog(&m.table.backlog, &m.table.blocked)
 	m.ids.tentative = tentativeIndex{} // Releases the committed diffs.

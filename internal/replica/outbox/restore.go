@@ -63,6 +63,7 @@ func (m *Machine) restoreItem(item Item) {
 		logged := &record{operation: operation, sizeBytes: operation.GetMaxSizeBytes(), knownCutoffMs: item.knownCutoffMs}
 		logged.holder = request.selectHolder(operation)
 		restored := m.restoreRecord(logged)
+		m.addRestoredEnvelope(operation, restored != nil)
 		request.addRow(logged, restored)
 		switch {
 		case restored == nil || restored.operation != operation:
@@ -75,7 +76,8 @@ func (m *Machine) restoreItem(item Item) {
 	}
 	for _, index := range item.indexes {
 		operation := &item.batch.Operations[index]
-		if restored := m.restoreRecord(&record{operation: operation, batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)}); restored != nil {
+		restored := m.restoreRecord(&record{operation: operation, batch: item.batch, sizeBytes: len(item.batch.Encoded) / len(item.indexes)})
+		if m.addRestoredEnvelope(operation, restored != nil); restored != nil {
 			m.restored.unordered = append(m.restored.unordered, restored)
 		}
 	}

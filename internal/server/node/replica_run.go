@@ -72,6 +72,7 @@ func (n *node) openReplica(ctx context.Context, stored consensus.StoredState, pr
 	run.Replica, err = replica.New(replica.Config{
 		Core: config, Driver: driver{n, run}, Hooks: replica.Hooks{WrapMachine: n.Hooks.WrapMachine, WrapSend: n.Hooks.WrapSend},
 		SampleSecret: sampleSecret, RunReconstruction: n.runReconstruction, Registerer: &run.metrics, Logger: n.Logger, Previous: previous,
+		FindRestoredEnvelope: n.findRestoredEnvelope,
 	}, stored)
 	if errors.Is(err, consensus.ErrMissingFinalBlock) {
 		return fmt.Errorf("%w in %s: %w", statestore.ErrCorrupt, n.getPath(blocksDirectoryName), err)

@@ -57,7 +57,7 @@ func (n *node) getSnapshotDirectory() snapshot.Directory {
 func (n *node) openSnapshots(consensusSigner protocol.Signer) (err error) {
 	n.backfill = backfill.NewService(backfill.Config{
 		Network: n.network, Self: n.self, State: n.state, Peers: n.transport, Send: n.sendEnvelope, Registerer: n.registry, Logger: n.Logger,
-		Archive: n.archive.Store, ListArchivingPeers: n.archive.ListHolders, ResolveEnvelope: n.archive.ResolveEnvelope,
+		Archive: n.archive.Store, ListArchivingPeers: n.archive.ListHolders, ResolveEnvelope: n.resolveEnvelope,
 		IsStateUnconfirmed: func() bool { return n.snapshots.IsStateUnconfirmed() },
 	})
 	n.snapshots, err = snapshot.Open(snapshot.Config{
