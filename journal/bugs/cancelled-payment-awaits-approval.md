@@ -8,6 +8,6 @@
 
 **Fix.** The list and its metric omit an undecided approval whose ID has a permanent outcome. The record stays, so a late decline of a paid ID gets 409 and not 404.
 
-**Cost.** One look-up of an ID for each waiting approval in the list. The record counts against the token's 1,000 waiting approvals until it expires.
+**Cost.** One look-up of an ID for each waiting approval in the list. The record counted against the token's 1,000 waiting approvals, which was [a bug](cancelled-payments-block-approvals.md).
 
 **Test.** `TestCancelledPaymentAwaitsNoApproval`.

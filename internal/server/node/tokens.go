@@ -59,6 +59,7 @@ func (n *node) openTokens() error {
 		MaxLifetime:   time.Duration(n.network.Timing.MaxLifetimeMs) * time.Millisecond,
 		IdentityKey:   protocol.NewSigner(n.Keys.Identity).GetPublicKey(),
 		HasPaymentKey: n.Keys.hasPaymentKey(),
+		HasOutcome:    func(key protocol.OperationKey) bool { return n.state.HasPermanentOutcome(key) },
 		CountRecentNodes: func(ledgerSize uint64, since time.Time) int {
 			return n.state.CountRecentNodes(n.network, n.member, ledgerSize, since)
 		},

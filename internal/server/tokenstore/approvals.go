@@ -233,6 +233,32 @@ func (s *Store) deleteExpiredApprovalsLocked() {
 	maps.DeleteFunc(s.expiredApprovals, func(_ protocol.Hash, approval Approval) bool { return !s.mayHavePendingUse(approval) })
 }
 
+// evictApprovalsWithOutcome deletes the undecided approvals whose ID has a permanent outcome, of each token that exceeds
+// maxWaitingApprovalCount. addedCounts are the approvals that tokens are about to request, by their hash.
+func (s *Store) evictApprovalsWithOutcome(addedCounts map[protocol.Hash]int) {
+	isOverLimit := func(token protocol.Hash) bool {
+		return s.waitingCounts[token]+addedCounts[token] > maxWaitingApprovalCount
+	}
+	var candidates []Approval
+	s.mutex.Lock()
+	if s.config.HasOutcome != nil && slices.ContainsFunc(slices.Collect(maps.Keys(s.waitingCounts)), isOverLimit) {
+		for _, approval := range s.approvals {
+			if approval.Decision == Waiting && isOverLimit(approval.TokenHash) {
+				candidates = append(candidates, approval)
+			}
+		}
+	}
+	s.mutex.Unlock()
+	candidates = slices.DeleteFunc(candidates, func(approval Approval) bool { return !s.config.HasOutcome(approval.decodePaymentKey()) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, candidate := range candidates {
+		if approval, isKnown := s.approvals[candidate.ID]; isKnown && approval.Decision == Waiting {
+			s.deleteApprovalLocked(approval)
+		}
+	}
+}
+
 // FindApproval returns the approval with id, or an ErrNotFound.
 func (s *Store) FindApproval(id protocol.Hash) (Approval, error) {
 	s.mutex.Lock()

@@ -62,6 +62,7 @@ func selectDeclines(approvals []Approval) []Approval {
 // ExportState returns the tokens and approvals in independent parts, for ImportState on the member's other nodes.
 func (s *Store) ExportState() (encodedParts [][]byte, _ error) {
 	s.ConfirmTime()
+	s.evictApprovalsWithOutcome(nil) // The node would otherwise keep, and send back, all that another one has evicted.
 	state := s.captureState()
 	s.mutex.Lock()
 	state.Report = &storeReport{cmp.Or(s.getRestoreTimeLocked(), s.config.GetTime()), len(state.Approvals), s.config.HasPaymentKey}

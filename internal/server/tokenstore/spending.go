@@ -82,6 +82,9 @@ func (s *Store) newSpending(token *Token, payments []Payment) (*Spending, map[pr
 			spending.approvalIDs[index] = s.findApprovalID(token, payment)
 		}
 	}
+	if len(spending.approvalIDs) > 0 {
+		s.evictApprovalsWithOutcome(map[protocol.Hash]int{token.Hash: len(spending.approvalIDs)})
+	}
 	return spending, sums
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	IdentityKey protocol.PublicKey
 	// HasPaymentKey tells the member's other nodes that this one can cancel the IDs of their declined payments.
 	HasPaymentKey bool
+	// HasOutcome, unless nil, is statestore.Store.HasPermanentOutcome. It can read a disk.
+	HasOutcome func(protocol.OperationKey) bool
 	// ListPeers returns the identity keys of the member's other nodes that are not removed.
 	ListPeers func() []protocol.PublicKey
 	// ListFormerPeers, unless nil, returns the identity keys of other nodes that the ledger has removed or replaced at or after since.

@@ -141,6 +141,7 @@ func (l *Ledger) runNode(node *Node) {
 		FS: vfs.Default, Directory: node.tokensDirectory, RootSecret: node.Token, GetTime: time.Now, CountNodes: func() int { return len(l.network.GetCurrentEpoch().ListNodes(member)) },
 		IdentityKey:   sha256.Sum256([]byte(node.tokensDirectory)),
 		HasPaymentKey: !node.LacksPaymentKey,
+		HasOutcome:    func(key protocol.OperationKey) bool { return node.store.HasPermanentOutcome(key) },
 		CountRecentNodes: func(ledgerSize uint64, since time.Time) int {
 			return node.store.CountRecentNodes(l.network, member, ledgerSize, since)
 		},
