@@ -6,4 +6,6 @@ Found by an independent tester (a model), testing the known issues. It has no re
 
 **Signatures stay unchecked.** The log commits to operations, not to their batches, and nodes prune the blocks. An export could have them only for unpruned history, in a new format and through a new route, and old history never. That is a feature. A forged batch needs over a third of the signers to be faulty.
 
+No code was tried for the remainder. An export holds neither a batch's signature nor a block's anchor, so both checks need a new export format, and for pruned blocks a log that commits to them.
+
 **Tests.** `TestReplayRequiresTheTimeoutAfterSettleBy`. `TestKnownIssuesOfTheAPIStillShow` shows the unsigned batch.

@@ -12,6 +12,14 @@ Found by an independent tester (a model), testing the operator's tools.
   The cursors of statements, listings and ledger pages are plain positions. It needs a new cursor format in every API and client.
 - A permanent refusal of a cursor that a later checkpoint has not reached. It misses a consumer that connects after the ledger has grown, and a node with a late clock would refuse valid cursors.
 
+**Attempt.** The cursor kept its syntax, but its third part was taken from the hash of the operation before its position. A node accepted that value or the genesis's. The expected-failure test then no longer showed the bug. It was not kept, for these reasons:
+
+- The Go client, also that of release 0.4.0, takes any other third part for another ledger when it verifies a failover node's event. Five tests of the client and the API failed, among them `TestFailoverNodeCannotInventRepeatOrOmitAnEvent`. From the code, a node of release 0.4.0 refuses such a cursor for good.
+- A node that has pruned that entry can neither issue nor check the value.
+- Stored cursors, those that a client builds at a failover node, and the plain positions of statements and listings stay unprotected.
+
+No fix can keep today's cursors: both ledgers issue the same text for position 120, and the node must accept it from a consumer of the new one.
+
 **Done.** The runbook has the step that sets cursors back. That is no fix.
 
 **Tests.** `TestKnownIssuesOfTheRecoveryStillShow` shows it.

@@ -12,4 +12,6 @@ The node serves that until it compares its next snapshot with the signers', with
 
 Neither stops that person, who can as well add payments to the outbox or replace the program.
 
+No code was tried. No certificate covers an account that its blocks did not write, so a check at the start needs either the changed checkpoint or the signers. A digest under a key of the node would change the savepoint's format, and stop only someone who can write the data directory but not read the keys.
+
 **Tests.** `TestKnownIssuesOfTheRecoveryStillShow` shows it.
