@@ -16,6 +16,8 @@ the thief of a machine could consume the member's future IDs, as in [identity-ke
 **Open.** After an offline revocation, or at a node that was down, the transfer stays `pending` until the command is repeated there or a new key is set. No rule can end it without a request and keep that promise:
 only the node knows the ID, and the thief of its machine has every key with which it could prove that.
 
+A later review found no way within protocol version 5 either. A proof of the attempt needs only the revoked key, an offline revocation does not know the IDs, and an outcome that only one node stores would differ from that of a repeat at another. No code was tried.
+
 **Cost.** The cancellation holds no attempt, so a look-up shows no amount. The token's daily limit stayed charged too, so a tester's retry under the new key got `limit_exceeded`.
 The node now stores the attempt's charge beside the cancellation (`TestCancellationByTheAdministrationKeyRefundsTheDailyLimit`).
 

@@ -12,5 +12,7 @@ The expected-failure test is `TestKnownIssuesStillShow/revocation-strands-replac
 **After a rotation without a revocation.** An independent tester (a model), testing the known issues, showed the same result, and suggested accepting a handoff under a key that was only rotated. It was not built. A handoff cites no block, and a thief could
 cite any old one, so the holder of a removed machine could again expire the member's future IDs with two retired keys. That breaks the invariant that a retired key has no power. The removed node lists these transfers as pending, so that an operator can repeat or cancel them.
 
+The member's other nodes could sign cancellations for the IDs of such a handoff with the current key, which needs no new rule. But the thief of the removed machine would choose those IDs too, so this was not built either.
+
 **Protocol version 5** has no rule for it. The thief of a removed machine can send exactly what its honest operator would, so any rule that ends these IDs without a current key also ends IDs of the thief's choice.
 The same conflict [ended an attempt](pending-without-payment-key.md) to let identity keys sign cancellations.

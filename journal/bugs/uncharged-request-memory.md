@@ -37,6 +37,12 @@ A request with more than 128 fields now gets 431 after all, and frees them first
 **Unfinished headers** need no token, and reach no handler. HTTP/1.1 connections with 4,100 fields each took a node beyond 2,600 MiB. The session now counts a header's lines as they arrive, and responds with 431 beyond 160.
 16,000 such connections then gave 158 MiB, in one run. The count misses up to 4 KiB that arrive together with an earlier request. The test is `TestUnfinishedHeaderIsRefusedOnceItHasTooManyLines`.
 
+**A third round** gave the node four cores of an overloaded machine, without a memory cap. The mix peaked at 1,990, 2,311 and 2,054 MiB. In a profile, 41% of the live heap was encoded responses to ID lists.
+The limit on unread responses counts their length instead of their capacity, and only once their handler has the connection table's mutex. Such a response is now charged to its token's memory before its permit is released,
+so a look-up can get 429. The mix then peaked at 1,609 and 1,578 MiB, and the node still fell 12 s behind and refused another token's payment. The test is `TestUnreadIDListsAreChargedToTheirToken`.
+
+Over 8,000 handlers waited for that mutex. Atomic counters in `CanWait`, `BeginRequest` and `EndRequest` only moved the queue to `beginWrite`, the access log and the timelines, in one run, and were removed.
+
 **Open.** That mix still leaves another token's payments without a response, and the node falls behind. Each kind alone does not. Half of the CPU time goes to the collector, and a quarter to `net/http`, which parses a request before its token is known.
 Limiting the new streams of a token's connections to 2,000 per second after a refusal for its share changed nothing in two runs, and was removed.
 The script `check-uncharged-memory.py mixed` shows it, with peaks of 1,660 to 1,685 MiB in three later runs on two cores. Its verdict depends on the machine's speed, so `TestKnownIssueLookupsOfOneTokenHaveNoCPUShare` shows only the cause.

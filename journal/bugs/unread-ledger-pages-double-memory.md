@@ -8,6 +8,9 @@
 
 **Tried.** Steps of 112 KiB decode more often, and gave 1,161 MiB.
 
+A later run on an overloaded machine, where the node allocates more slowly, grew from 185 to 553 MiB. A cap on the collector's goal would apply to payments at the full load too, and was not tried.
+The heap limit keeps this case alone below 2 GiB.
+
 **Open.** Keeping decoded entries between steps is what an unread page once pinned, and a shared cache of blocks helps only readers of the same positions.
 
 **Test.** `TestKnownIssuesOfRealProcessesStillShow/unread-ledger-pages-double-memory`.

@@ -22,15 +22,18 @@ const maxConcurrentIDListCount = 16
 func (s *queryService) filterKnownIDs(writer http.ResponseWriter, request *http.Request) error {
 	document := acquireBuffer()
 	defer releaseBuffer(document)
-	contentType, err := s.encodeKnownIDs(document, request)
+	memory := s.newReservation(request)
+	defer memory.setSize(0)
+	contentType, err := s.encodeKnownIDs(document, &memory, request)
 	if err == nil {
 		writeBody(writer, http.StatusOK, contentType, document.Bytes())
 	}
 	return err
 }
 
-// encodeKnownIDs holds one of the token's idListPermits, so it must not wait for the client.
-func (s *queryService) encodeKnownIDs(document *bytes.Buffer, request *http.Request) (contentType []string, _ error) {
+// encodeKnownIDs holds one of the token's idListPermits, so it must not wait for the client. It charges document to memory
+// before it releases the permit, so that one of the two limits always covers that.
+func (s *queryService) encodeKnownIDs(document *bytes.Buffer, memory *memoryReservation, request *http.Request) (contentType []string, _ error) {
 	stored, _ := s.idListPermits.LoadOrStore(getToken(request), semaphore.NewWeighted(maxConcurrentIDListCount))
 	permits := stored.(*semaphore.Weighted)
 	if permits.Acquire(request.Context(), 1) != nil {
@@ -56,7 +59,10 @@ func (s *queryService) encodeKnownIDs(document *bytes.Buffer, request *http.Requ
 	if includesOperations {
 		known.Operations = s.describeKnownStates(request.Context(), states, mayReadMemos(request))
 	}
-	return encodeNegotiated(document, request, &known)
+	if contentType, err = encodeNegotiated(document, request, &known); err != nil {
+		return nil, err
+	}
+	return contentType, memory.growRequestToSize(min(int64(document.Cap()), maxMessageMemoryBytes))
 }
 
 // findKnownIDs also returns the states of those IDs that have one.
