@@ -24,3 +24,21 @@ The ratio of the whole machine's median CPU times is 1.006 in the first series a
 
 The ranges overlap in every row. The median CPU time per transfer is 6 to 9% higher in the first three scenarios, and the whole machine's is 1.009 times that of 0.4.0. No run had a violation, and no p99.9 exceeded 2.9 s.
 Each build missed the limit of `byzantine`, 2.5 s, once. Each also missed a limit of `max-size` once, whose name was not recorded.
+
+## Harder cases, on real packets
+
+Each ran three times for 0.4.0 and for 144c8ea8, alternately, with `--packets --submit bulk --accounts 100000`. The figures are those of all transfers, in the order of the runs. No run had a violation.
+In the first run of 0.4.0, the host withheld about five times as much CPU time as in the others.
+
+| Case | Build | p99, s | Slowest, s | Refused |
+|---|---|---|---|---|
+| `max-size` at 8,000/s from the start, 10 nodes on `harsh` with 1% loss, three killed after 8 s, for 25 s | 0.4.0 | Refusals, 4.09, 5.02 | Refusals, 5.67, 5.77 | 13,591, 0, 0 |
+| | With the fixes | 6.44, 4.43, 3.86 | 7.88, 7.01, 5.17 | 0, 0, 0 |
+| `steady` at 8,000/s, 10 nodes, of which one signer has 45 Mbit/s from 6 s on, for 25 s | 0.4.0 | 15.0, 15.9, 16.6 | 17.0, 17.3, 20.3 | 0, 0, 0 |
+| | With the fixes | Refusals, refusals, 26.4 | Refusals | 2,434, 2,454, 1,868 |
+| `crash` at 1,000/s, 100 signers, for 15 s after the kill | 0.4.0 | 27.6, 1.79, 1.38 | 33.1, 2.27, 1.87 | 0, 0, 0 |
+| | With the fixes | 1.67, 1.43, 3.60 | 2.16, 2.00, 5.38 | 0, 0, 0 |
+
+**The slow signer is worse off than with 0.4.0.** Its link has a quarter of the advised rate, and both builds miss the 12 s. Now about 1% of all transfers are refused too, mostly as `syncing`. Which fix causes that was not traced.
+
+The starved first run shows `slow-under-faults-at-scale` on 0.4.0. No run with the fixes was starved, so they say nothing about it.

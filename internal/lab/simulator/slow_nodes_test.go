@@ -43,3 +43,18 @@ func TestRestartedNodeStillCausesRefusals(t *testing.T) {
 	require.Zero(t, countBetween(result.RefusalTimes, startupTime, faultStart+downtime), "refusals before the restart")
 	testtier.RequireKnownIssue(t, "restart-and-upgrade-refusals", countBetween(result.RefusalTimes, faultStart+downtime, forever) > 0)
 }
+
+// On real packets, 45 Mbit/s suffice to show this.
+func TestSignerOnASlowLinkStillCausesRefusalsOrMissesThePromise(t *testing.T) {
+	testtier.RequireFull(t)
+	t.Parallel()
+	scenario := Scenario{Name: "steady", MemberCount: 10, SignerCount: 10, ProducerCount: 10, TransfersPerSecond: 8000, LinkMbit: 1000, Duration: 50 * time.Second}
+	config, err := scenario.NewConfig(0)
+	require.NoError(t, err)
+	config.RecoveryTimeout = 2 * time.Minute
+	config.Faults = []Fault{{Kind: FaultDegradation, At: faultStart, Duration: scenario.Duration, Members: listMemberRange(0, 1), Degradation: labnet.Degradation{MbitPerSecond: 30}}}
+	result := runOrFail(t, config)
+	latency, refusalCount := result.GetLatency(1000, 0, forever), countBetween(result.RefusalTimes, faultStart, forever)
+	t.Logf("the slowest transfer took %s, and %d were refused", latency, refusalCount)
+	testtier.RequireKnownIssue(t, "slow-link-node-refuses", latency > 12*time.Second || refusalCount > 0)
+}
