@@ -39,13 +39,15 @@ type EqualPayment struct {
 
 // EqualEntry is an attempt of an equal row that states its ID.
 type EqualEntry struct {
-	ID          string    `json:"id" format:"uuid"`
-	Position    uint64    `json:"position"`
-	Time        time.Time `json:"time"`
-	Origin      string    `json:"origin,omitzero" doc:"Equal for the rows of one file. Absent if the row stated none."`
-	PaymentID   string    `json:"payment_id,omitzero" format:"uuid" doc:"The attempt or its retry, if that is paid or reserved."`
-	PaymentTime time.Time `json:"payment_time,omitzero"`
-	IsReserved  bool      `json:"is_reserved,omitzero" doc:"The payment awaits its creditor's decision."`
+	ID            string    `json:"id" format:"uuid"`
+	Position      uint64    `json:"position"`
+	Time          time.Time `json:"time"`
+	Origin        string    `json:"origin,omitzero" doc:"Equal for the rows of one file. Absent if the row stated none."`
+	IDsHash       string    `json:"ids_hash,omitzero" doc:"Equal for the rows of one file also under another memo key, which can change its origin."`
+	KeyGeneration uint8     `json:"key_generation,omitzero" doc:"With ids_hash: the index of the row's memo key among those of the member."`
+	PaymentID     string    `json:"payment_id,omitzero" format:"uuid" doc:"The attempt or its retry, if that is paid or reserved."`
+	PaymentTime   time.Time `json:"payment_time,omitzero"`
+	IsReserved    bool      `json:"is_reserved,omitzero" doc:"The payment awaits its creditor's decision."`
 }
 
 // EarlierPayment is a further equal payment with a stated ID. Its fields are those of EqualPayment.

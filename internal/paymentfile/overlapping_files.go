@@ -81,7 +81,29 @@ func (p *Plan) findEntriesOfAllRows(ctx context.Context) ([][]client.EqualEntry,
 	for _, payment := range payments {
 		entriesByRow[payment.Index] = payment.Entries
 	}
+	mergeRotatedOrigins(entriesByRow)
 	return entriesByRow, err
+}
+
+// mergeRotatedOrigins gives the entries of a file one Origin if they were sent under several memo keys, with which the origin changes.
+func mergeRotatedOrigins(entriesByRow [][]client.EqualEntry) {
+	generationsByHash, isRotated := map[string]uint8{}, map[string]bool{}
+	for _, entries := range entriesByRow {
+		for _, entry := range entries {
+			if generation, isListed := generationsByHash[entry.IDsHash]; isListed && generation != entry.KeyGeneration {
+				isRotated[entry.IDsHash] = true
+			} else if entry.IDsHash != "" {
+				generationsByHash[entry.IDsHash] = entry.KeyGeneration
+			}
+		}
+	}
+	for _, entries := range entriesByRow {
+		for offset := range entries {
+			if entry := &entries[offset]; isRotated[entry.IDsHash] {
+				entry.Origin = entry.IDsHash
+			}
+		}
+	}
 }
 
 // identifyFile returns the origin of entry. Neither a file of one row nor the command of release 0.4.0 states one, and
@@ -121,6 +143,7 @@ func SelectRepeatedPayments(matches []client.EqualPayment, rowCount int) []clien
 	for _, match := range matches {
 		entriesByRow[match.Index] = match.Entries
 	}
+	mergeRotatedOrigins(entriesByRow)
 	isPaid := func(entry client.EqualEntry) bool { return entry.PaymentID != "" } // An unpaid one can be an attempt of the same file.
 	isRepeated, isRepeatedOrigin := repeatsFile(matches, rowCount), findRepeatedOrigins(entriesByRow, isPaid)
 	return slices.DeleteFunc(slices.Clone(matches), func(match client.EqualPayment) bool {

@@ -7,8 +7,11 @@ That row paid again, although the same history without the rotation was refused.
 
 **Cause.** Such a file's origin starts with a digest of its rows under the newest memo key. The attempt and its retry so had two origins, and neither had the several entries that show a repeated file.
 
-**Fix.** The search reports the entries of a file under the part of the origin that identifies its IDs, which no key changes. The stored origins and the rules of the evidence are the same.
+**Fix.** The rest of the origin identifies the file's IDs. Entries that share it count as one file if they have different memo keys. The search reports both, as `ids_hash` and `key_generation`.
+The stored origins and the rules of the evidence are the same.
 
-**Cost.** Runs of the same IDs with a corrected row, or under another reference, now count as one file too, as unchanged runs do. Two files' IDs have the same hash once in 16 million pairs, and their entries then add up.
+**Failed attempt.** The first fix identified every file by its IDs alone. A corrected row's old and new content then added up, and 1 of 2,675 random commands without a rotation got a new false refusal.
 
-**Test.** `TestAttemptAndRetryBelongToOneFileAcrossAMemoKeyRotation`.
+**Cost.** That refusal remains possible if a rotation lies between a file's attempt and its correction.
+
+**Tests.** `TestAttemptAndRetryBelongToOneFileAcrossAMemoKeyRotation`, `TestOriginsOfTheSameIDsAreOneFileOnlyAcrossMemoKeys`, `TestCorrectedFileHasAnotherOriginAndTheSameIDsHash`.

@@ -75,7 +75,7 @@ Three ordinary forms are refused on purpose, each with its cause: a last memo wi
 
 An independent tester (a model) ran 81,000 random commands on the fixes without a double payment, and left these leads:
 
-- A rotation of the memo key gives a file without a reference two origins, so its attempts and its retries do not add up in `findRepeatedOrigins`. In one of 400 histories a replaced ID then paid. That did not repeat.
+- A rotation of the memo key gives a file without a reference two origins, so its attempts and its retries do not add up in `findRepeatedOrigins`. That was [a bug, and is fixed](../bugs/rotation-splits-retried-file.md).
 - The refusal of 10,000 rows with 11 equal payments each took 8.5 s, against 1.3 s before these fixes.
 - A suspended member's large file says that the outcome of its unsent rows is not known yet.
 - From the code: a weekly file without a reference is refused if one row of last week's was retried within 5 days.

@@ -157,6 +157,9 @@ func (s *submissionService) describeEqualEntry(entry duplicatecheck.EqualEntry) 
 	if entry.Origin != (protocol.Origin{}) {
 		description.Origin = hex.EncodeToString(entry.Origin[:])
 	}
+	if idsHash := duplicatecheck.GetIDsHash(entry.Origin); idsHash != nil {
+		description.IDsHash, description.KeyGeneration = hex.EncodeToString(idsHash), entry.KeyGeneration
+	}
 	if entry.Payment != nil {
 		description.PaymentID, description.PaymentTime = entry.Payment.Operation.ID.String(), s.Network.GetSlotTime(entry.Payment.Slot)
 		description.IsReserved = entry.Payment.IsReserved

@@ -50,8 +50,7 @@ type EqualEntry struct {
 	ID       protocol.OperationID
 	Position uint64
 	Slot     protocol.Slot
-	// Origin is the result of identifyFile.
-	Origin protocol.Origin
+	protocol.Fingerprint
 	// Payment is the attempt or its retry, or nil if all of them are unpaid.
 	Payment *Payment
 }

@@ -1,6 +1,7 @@
 package duplicatecheck
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"strings"
 
@@ -29,14 +30,18 @@ func hasSameReference(left, right protocol.Origin) bool {
 	return hasReference(left) && [referenceHashSizeBytes]byte(left[:]) == [referenceHashSizeBytes]byte(right[:])
 }
 
-// identifyFile returns one value for all origins of a file's stated IDs. It omits the hash of the reference or content,
-// because that of the content changes with the memo key. Only the zero Origin has the zero result.
-func identifyFile(origin protocol.Origin) protocol.Origin {
-	if !isDerivedOrigin(origin) && hasReference(origin) {
-		clear(origin[:referenceHashSizeBytes])
-		origin[0] = referenceOriginBit
+// GetIDsHash returns the part of origin that identifies a file's stated IDs, or nil if no part of origin can depend on the memo key.
+func GetIDsHash(origin protocol.Origin) []byte {
+	if isDerivedOrigin(origin) || !hasReference(origin) {
+		return nil
 	}
-	return origin
+	return origin[referenceHashSizeBytes:]
+}
+
+// isSameFile reports whether two fingerprints are from one file. The hash of a file's content changes with the memo key.
+func isSameFile(left, right protocol.Fingerprint) bool {
+	idsHash := GetIDsHash(left.Origin)
+	return left.Origin == right.Origin || (left.KeyGeneration != right.KeyGeneration && idsHash != nil && bytes.Equal(idsHash, GetIDsHash(right.Origin)))
 }
 
 // hashOrigin returns the zero Origin exactly for the empty name.

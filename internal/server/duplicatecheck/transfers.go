@@ -202,8 +202,7 @@ func (s *transferSearch) findStatedPayment() (payment *Payment, err error) {
 // equalMatch is an equal entry with a stated ID.
 type equalMatch struct {
 	EqualEntry
-	hasOrigin   bool
-	fingerprint protocol.Fingerprint
+	hasOrigin bool
 }
 
 // listLatestMatches returns the equal entries, latest first, up to the first that is neither recent nor from the file of latest.
@@ -218,15 +217,14 @@ func (s *transferSearch) listLatestMatches(latest *Payment) (matches []equalMatc
 			continue
 		}
 		fingerprint, hasOrigin := earlier.GetFingerprint()
-		file := identifyFile(fingerprint.Origin)
-		if len(matches) == maxFilePositionCount || (file != identifyFile(paid.Origin) && !s.isRecent(&Payment{Entry: entry})) {
+		if len(matches) == maxFilePositionCount || (!isSameFile(fingerprint, paid) && !s.isRecent(&Payment{Entry: entry})) {
 			break
 		}
 		payment, err := s.followRetries(entry)
 		if err != nil {
 			return nil, err
 		}
-		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Slot: entry.Slot, Origin: file, Payment: payment}, hasOrigin, fingerprint})
+		matches = append(matches, equalMatch{EqualEntry{ID: earlier.ID, Position: entry.Position, Slot: entry.Slot, Fingerprint: fingerprint, Payment: payment}, hasOrigin})
 	}
 	return matches, nil
 }
@@ -248,7 +246,7 @@ func (s *transferSearch) listEarlierPayments(latest *Payment, matches []equalMat
 		if s.isExempt(match.Slot) || !s.isWithin(s.getWindow(), match.Slot) {
 			break
 		} else if match.Position < latest.Position && match.Payment != nil && match.hasOrigin && !s.allowsEqual {
-			match.Payment.MayBeSeparate = !s.sharesReference(match.fingerprint.Origin, match.fingerprint.KeyGeneration)
+			match.Payment.MayBeSeparate = !s.sharesReference(match.Origin, match.KeyGeneration)
 			payments = append(payments, match.Payment)
 		}
 	}
@@ -260,7 +258,7 @@ func (s *transferSearch) listEarlierPayments(latest *Payment, matches []equalMat
 func listFilePositions(payment *Payment, matches []equalMatch) (positions []uint64) {
 	paid, _ := payment.Operation.GetAttempt().GetFingerprint()
 	for _, match := range matches {
-		if match.Origin == identifyFile(paid.Origin) {
+		if isSameFile(match.Fingerprint, paid) {
 			positions = append(positions, match.Position)
 		}
 	}
