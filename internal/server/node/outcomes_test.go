@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
+	"github.com/lindqvist-cooperative/ledger/internal/core/submission"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
@@ -102,17 +105,43 @@ func TestTransfersInFlightAtARevocationAreRejected(t *testing.T) {
 	checkTransfersInFlightAtARevocation(t, protocoltest.NewFixture(testSignerCount+1, testSignerCount, testSignerCount), client.StatusRejected)
 }
 
+// newBatchFilter returns a Hooks.WrapSend that drops every batch with the operation id until isReleased is set.
+func newBatchFilter(id protocol.OperationID, isReleased *atomic.Bool) func(func(protocol.Envelope)) func(protocol.Envelope) {
+	hasOperation := func(batch *protocol.Batch) bool {
+		return slices.ContainsFunc(batch.Operations, func(operation protocol.Operation) bool { return operation.ID == id })
+	}
+	return func(send func(protocol.Envelope)) func(protocol.Envelope) {
+		return func(envelope protocol.Envelope) {
+			if message, hasBatches := envelope.Message.(*submission.BatchMessage); hasBatches && !isReleased.Load() {
+				batches := slices.DeleteFunc(slices.Clone(message.Batches), hasOperation)
+				if len(batches) == 0 {
+					return
+				}
+				envelope.Message = &submission.BatchMessage{Slot: message.Slot, Batches: batches}
+			}
+			send(envelope)
+		}
+	}
+}
+
 // checkTransfersInFlightAtARevocation requires inFlightStatus for each transfer that has no entry when the payment key is revoked.
 func checkTransfersInFlightAtARevocation(t *testing.T, fixture *protocoltest.Fixture, inFlightStatus client.Status) {
 	testtier.RequireFull(t)
 	rotatedSeed := [32]byte{7}
-	c := startFixtureCluster(t, fixture, func(_ protocol.MemberIndex, config *Config) { config.Keys.Rotated.Payment = [][32]byte{rotatedSeed} })
+	// One transfer reaches no producer until the revocation, because a slow sender may have no other in flight then.
+	withheldID := uuid.New()
+	var isReleased atomic.Bool
+	c := startFixtureCluster(t, fixture, func(_ protocol.MemberIndex, config *Config) {
+		config.Keys.Rotated.Payment, config.Hooks.WrapSend = [][32]byte{rotatedSeed}, newBatchFilter(withheldID, &isReleased)
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
 	newAction := func(action governance.Action) protocol.Operation {
 		return protocol.Operation{Kind: protocol.KindGovernance, ID: uuid.New(), Payload: action.Encode(), ExpiresAtMs: time.Now().Add(time.Minute).UnixMilli()}
 	}
-	var acknowledged []client.TransferRequest
+	acknowledged := []client.TransferRequest{newTransferRequest(withheldID.String())}
+	_, err := c.nodes[0].SubmitTransfer(ctx, acknowledged[0], client.Options{})
+	requireNoError(t, err)
 	var load sync.WaitGroup
 	load.Go(func() {
 		for {
@@ -125,9 +154,10 @@ func checkTransfersInFlightAtARevocation(t *testing.T, fixture *protocoltest.Fix
 	})
 	c.requireSignedStatus(client.StatusFinal, "administration", newAction(governance.Action{Type: governance.ActionRevokePaymentKey}))
 	load.Wait()
-	last, err := c.nodes[0].SubmitTransfer(ctx, acknowledged[len(acknowledged)-1], client.Options{})
-	if err != nil || last.Status.IsTerminal() {
-		t.Fatalf("expected a transfer in flight at the revocation, actual status %q and error %v", last.Status, err)
+	isReleased.Store(true)
+	withheld, err := c.nodes[0].SubmitTransfer(ctx, acknowledged[0], client.Options{})
+	if err != nil || withheld.Status.IsTerminal() {
+		t.Fatalf("expected a transfer in flight at the revocation, actual status %q and error %v", withheld.Status, err)
 	}
 	revoked, err := c.nodes[0].GetGovernance(ctx)
 	requireNoError(t, err)
