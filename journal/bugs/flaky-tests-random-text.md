@@ -7,4 +7,4 @@ CI failed once because the dots of `sed 's/127.0.0.1/127.0.0.2/'` matched `127f0
 | `TestMessageDisclosesNoMoreThanItsTokenMayRead` | A status report must not contain `10.00`, but has its creation time in milliseconds. | 1 in 7,000 for each report | The pattern excludes the seconds of a time. |
 | `TestGuides`, and the test of the command `receipt` | `12.50` also matched a receipt's time or, in `sed`, a hash. The receipt was refused anyway, but perhaps not for its amount. | No failure | The pattern includes the amount's quotes. |
 
-**Left as they are.** Six tests of daily limits in `internal/server/api` use the real date, and can fail if midnight UTC falls within their second. Two tests search for `Berg` in responses that can hold base64.
+**Left as they are.** Two tests search for `Berg` in responses that can hold base64.

@@ -30,6 +30,18 @@ A restart now holds the test ledger's lock throughout.
 ## Two set-ups that depended on the schedule
 
 - `TestRevocationOfAnUnknownNameFailsUntilANewStoreHasImportedTokens` once got 503 for its last revocation. A store dates its start by the ledger time at its first use, and the test ledger's time runs ahead with each block, so that start probably followed the token's creation.
-  Since [every store's start counts](silent-descendant-leg-pays.md), that is a gap. The fixture now confirms both stores' times before the first block.
+  Since [every store's start counts](silent-descendant-leg-pays.md), that is a gap. The harness now confirms each store's time when its node starts, as a real node does.
 - `TestEntriesOfVersion1AreFetchedWithTheTimesThatAThirdOfTheSignersConfirm` once got a short page. A fetch does not wait for the slowest signer, so 20 fetches in no time can fill that signer's queue of six, and it then drops the request for which it is needed.
   The test now lets the signers finish between fetches. A real export can meet the same delay of 10 s, without a wrong result.
+
+## No transfer in flight
+
+`TestTransfersInFlightAtARevocationBecomeFinalInVersion3` failed in 1 of 6 runs with injected delays: its sender was held up, so its last transfer was final at the revocation. The product was right.
+The test now also withholds one transfer from the producers until the revocation, and requires that one to be in flight. The load and the assertions on all outcomes are unchanged.
+
+The injection is an `-overlay` of the runtime, in which a random `select` or `Mutex.Lock` sleeps for up to 200 ms. Unlike a suspension of the process, it delays one goroutine against the others.
+
+## Midnight
+
+Twelve tests need one day of ledger time for a daily sum or a position. They call `testtier.AvoidMidnight`, which waits for the next day in the last two minutes of one.
+With a shifted clock, the tests of the API, the token store, the payment files, the client and the commands passed from 23:54 on 31 January and from 00:00 UTC.

@@ -10,11 +10,13 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 func TestCancellationByTheAdministrationKeyRefundsTheDailyLimit(t *testing.T) {
 	t.Parallel()
+	testtier.AvoidMidnight()
 	ledger, ctx, transfer := apitest.NewLedgerFrom(t, 2, protocoltest.NewVersion5Fixture(5, 5, 5)), t.Context(), newTransfer("60")
 	f := cutoffFixture{ledger, t, ledger.AddRestartableNode()}
 	request := client.TokenRequest{Name: "payroll", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", Daily: "100"}}}

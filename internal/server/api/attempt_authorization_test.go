@@ -9,6 +9,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -38,6 +39,7 @@ func extendTransfer(transfer client.TransferRequest) client.TransferRequest {
 }
 
 func TestExtensionOfAnOwnPaymentIsNotChargedAgain(t *testing.T) {
+	testtier.AvoidMidnight()
 	node := apitest.NewLedger(t, 1).Nodes[0]
 	payer := connectWithLimit(t, node, client.TokenLimit{Daily: "20"})
 	for path, send := range listTransferSenders(t, node) {

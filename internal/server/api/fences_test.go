@@ -59,6 +59,7 @@ func TestRevocationEndsThePendingTransferOfATokenThatOnlyAnotherNodeKnows(t *tes
 
 func TestRevocationEndsTheCounterLegsOfItsToken(t *testing.T) {
 	t.Parallel()
+	testtier.AvoidMidnight()
 	for _, memo := range []string{"", "quote 17"} {
 		r, ctx := newPlainRemittances(t), t.Context()
 		r.StartFinalizing()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -17,6 +18,7 @@ func TestEntryFromAnotherNodeRefundsOnlyAnUnpaidCharge(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			testtier.AvoidMidnight()
 			ledger, ctx, transfer := apitest.NewLedgerWithSecondary(t), t.Context(), newTransfer("30")
 			if time.Now().UTC().Hour() == 23 {
 				ledger.AdvanceTime(time.Hour)

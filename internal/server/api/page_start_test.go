@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -34,6 +35,7 @@ func TestStatementThatStartsBeyondTheCheckpointIsRefused(t *testing.T) {
 }
 
 func TestPagesOfPositionsKeepTheirDayAcrossMidnight(t *testing.T) {
+	testtier.AvoidMidnight()
 	s := newIDScenario(t)
 	s.commitOperation(newScenarioTransfer(1, 100))
 	first := must(s.debtor.Client.ListPositions(t.Context(), time.Time{}, client.PageQuery{Limit: 1}))

@@ -42,7 +42,6 @@ func TestVersion4RevocationFailsWhileADescendantAtAReplacedNodeCanPay(t *testing
 			t.Parallel()
 			ledger := testCase.newLedger(t)
 			revoking, creating := ledger.Nodes[0], ledger.Nodes[len(ledger.Nodes)-1]
-			revoking.Tokens.ConfirmTime()
 			request := clerkRequest
 			if creating == revoking { // A token of the running process is exempt from the rule on descendants, but not from that on approvals.
 				request = approverRequest

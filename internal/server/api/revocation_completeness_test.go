@@ -341,7 +341,6 @@ func TestRevocationOfAnApproverSucceedsAfterTheDeclineThatItAdvises(t *testing.T
 	ledger, ctx, transfer := newVersion4LedgerWithSecondary(t), t.Context(), newTransfer("2")
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
-	ledger.Nodes[1].Tokens.ConfirmTime()
 	payer := connectWithToken(t, node, payerRequest).Client
 	id := approveWithToken(t, node, connectWithToken(t, node, approverRequest).Client, func() error { return getError(payer.SubmitTransfer(ctx, transfer, wait)) })
 	require.ErrorContains(t, getError(node.Client.RevokeToken(ctx, "treasurer")), "unless you decline approval "+id)
@@ -371,7 +370,6 @@ func TestRevocationFailsWhileAForgottenDescendantCanPay(t *testing.T) {
 func checkForgottenDescendant(t *testing.T, restoreDirectory func(source, target string)) {
 	ledger, ctx, copyDirectory := newVersion4Ledger(t, 1), t.Context(), t.TempDir()
 	node := ledger.AddRestartableNode()
-	node.Tokens.ConfirmTime()
 	creator := connectWithToken(t, node, clerkRequest)
 	createdID := durablefile.GetFileID(t.TempDir()) // The copy needs another birth time, whose resolution is a tick of the kernel.
 	require.Eventually(t, func() bool { return durablefile.GetFileID(t.TempDir()) != createdID }, time.Minute, time.Millisecond)

@@ -22,11 +22,7 @@ func newVersion4Ledger(t *testing.T, nodeCount int) *apitest.Ledger {
 }
 
 func newVersion4LedgerWithSecondary(t *testing.T) *apitest.Ledger {
-	ledger := apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion4Fixture(4, 4, 4))
-	for _, node := range ledger.Nodes { // Later blocks can put the ledger time ahead, which would date a store's start after its first tokens.
-		node.Tokens.ConfirmTime()
-	}
-	return ledger
+	return apitest.NewLedgerWithSecondaryFrom(t, time.Now(), protocoltest.NewVersion4Fixture(4, 4, 4))
 }
 
 func deleteTokensDirectory(t *testing.T, ledger *apitest.Ledger, node *apitest.Node) {
@@ -119,6 +115,7 @@ func TestRevocationAfterTheActivationNamesACounterLegThatStatesNoApprover(t *tes
 
 func TestDescendantWithADailyLimitIsRefundedAndOwnsItsPayment(t *testing.T) {
 	t.Parallel()
+	testtier.AvoidMidnight()
 	ledger, ctx, transfer := apitest.NewLedger(t, 1), t.Context(), newTransfer("6")
 	request := client.TokenRequest{Name: "payer", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", Daily: "10"}}}
 	payer := connectWithToken(t, connectWithToken(t, ledger.Nodes[0], clerkRequest), request).Client
@@ -187,7 +184,6 @@ func TestVersion4RevocationNamesAReservedTransferUnderAForgottenApproval(t *test
 		require.NoError(t, os.RemoveAll(node.GetTokensDirectory()))
 		require.NoError(t, os.CopyFS(node.GetTokensDirectory(), os.DirFS(copyDirectory)))
 	})
-	node.Tokens.ConfirmTime()
 	ledger.AdvanceTime(time.Hour + 2*protocol.MaxFinalityLag)
 	ledger.CommitOperations()
 	ledger.StartFinalizing()
@@ -261,7 +257,6 @@ func TestVersion4RevocationNamesTheReservedTransferOfAForgottenDescendant(t *tes
 		require.NoError(t, os.RemoveAll(node.GetTokensDirectory()))
 		require.NoError(t, os.CopyFS(node.GetTokensDirectory(), os.DirFS(copyDirectory)))
 	})
-	node.Tokens.ConfirmTime()
 	ledger.AdvanceTime(2 * time.Hour)
 	ledger.CommitOperations()
 	ledger.StartFinalizing()

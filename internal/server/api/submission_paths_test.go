@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
 // One payment needs an approval, lacks funds, is retried and reserved, and exhausts the daily limit.
 func TestConcurrentTransfersAndMessagesFollowEveryPaymentRule(t *testing.T) {
 	t.Parallel()
+	testtier.AvoidMidnight()
 	for name, path := range map[string]struct {
 		sendPayment                func(node *apitest.Node, number int) string
 		reservedText, acceptedText string

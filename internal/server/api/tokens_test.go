@@ -17,6 +17,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -75,6 +76,7 @@ func listPaymentMethods(t *testing.T, ledger *apitest.Ledger, payer *client.Clie
 
 func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
 	t.Parallel()
+	testtier.AvoidMidnight()
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	root, ctx := ledger.Nodes[0].Client, t.Context()
@@ -105,6 +107,7 @@ func TestLimitsApplyToEveryPaymentMethod(t *testing.T) {
 
 func TestApprovalCoversOnlyItsContentAndDailyLimitIsExactUnderConcurrency(t *testing.T) {
 	t.Parallel()
+	testtier.AvoidMidnight()
 	node, ctx := apitest.NewLedger(t, 1).Nodes[0], t.Context()
 	payer, transfer := connectWithLimit(t, node, client.TokenLimit{Daily: "20", ApprovalThreshold: "1"}), newTransfer("2")
 	assertCode(t, client.CodeApprovalRequired, getError(payer.SubmitTransfer(ctx, transfer, client.Options{})))

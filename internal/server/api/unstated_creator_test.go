@@ -24,7 +24,6 @@ func TestRevocationEndsTheDescendantsOfRelease4AtASilentNode(t *testing.T) {
 			t.Parallel()
 			ledger, ctx := newVersion4LedgerWithSecondary(t), t.Context()
 			revoking, silent := ledger.Nodes[0], ledger.Nodes[1]
-			revoking.Tokens.ConfirmTime()
 			secrets := map[string]string{"root": silent.Token}
 			createToken := func(creatorName, name string) {
 				request := client.TokenRequest{Name: name, Scopes: clerkRequest.Scopes}
@@ -78,7 +77,6 @@ func TestVersion4RevocationFailsWhileANodeOfRelease4MayHaveAnUnknownDescendant(t
 	t.Parallel()
 	ledger, ctx := newVersion4LedgerWithSecondary(t), t.Context()
 	revoking, released := ledger.Nodes[0], ledger.Nodes[1]
-	revoking.Tokens.ConfirmTime()
 	ledger.StartFinalizingWithHeartbeat()
 	sendTokens := func() { // Release 0.4.0 sends no report.
 		part := creatorHashPattern.ReplaceAll(must(released.Tokens.ExportStateWhileBehind())[0], nil)
@@ -103,7 +101,6 @@ func TestVersion4RevocationFailsWhileADescendantAtARemovedNodeCanPay(t *testing.
 	t.Parallel()
 	ledger := newVersion4LedgerWithSecondary(t)
 	revoking, removed := ledger.Nodes[0], ledger.Nodes[1]
-	revoking.Tokens.ConfirmTime()
 	connectWithToken(t, removed, clerkRequest)
 	ledger.SendTokens(removed, revoking)
 	action := governance.Action{Type: governance.ActionUpdate, Update: &governance.Update{RemoveSecondary: 1}}
@@ -125,13 +122,11 @@ func TestVersion4RevocationFailsAfterAnotherNodeHasLostItsTokens(t *testing.T) {
 	t.Parallel()
 	ledger := newVersion4LedgerWithSecondary(t)
 	revoking, emptied := ledger.Nodes[0], ledger.Nodes[1]
-	revoking.Tokens.ConfirmTime()
 	connectWithToken(t, emptied, clerkRequest)
 	ledger.SendTokens(emptied, revoking)
 	ledger.AdvanceTime(2 * time.Hour)
 	ledger.CommitOperations()
 	restartNode(ledger, emptied, func() { require.NoError(t, os.RemoveAll(emptied.GetTokensDirectory())) })
-	emptied.Tokens.ConfirmTime()
 	ledger.SendTokens(emptied, revoking)
 	ledger.StartFinalizing()
 	revokeToken := func() error { return getError(revoking.Client.RevokeToken(t.Context(), "clerk")) }

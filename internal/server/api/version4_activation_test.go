@@ -17,6 +17,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/core/governance"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -274,6 +275,7 @@ func TestSignerOfVersion3DoesNotPayAfterACutoff(t *testing.T) {
 
 func TestTransferOfVersion3ReturnsItsAmountToTheDailyLimit(t *testing.T) {
 	t.Parallel()
+	testtier.AvoidMidnight()
 	r, ctx := newVersion3Remittances(t), t.Context()
 	node, earlier, later := r.Nodes[0], newTransfer("30"), newTransfer("50")
 	earlier.CreditAccount, later.CreditAccount = "unknown", "unknown"

@@ -150,6 +150,7 @@ func (l *Ledger) runNode(node *Node) {
 		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },
 	})
 	l.checkError(err)
+	node.Tokens.ConfirmTime() // As in a real node. At its first use, blocks could have put the ledger time, and so the store's start, after its first tokens.
 	backfillService := backfill.NewService(backfill.Config{
 		Network: l.network, Self: member, State: store, Logger: logger, Send: func(envelope protocol.Envelope) { l.sendBackfillMessage(member, envelope) },
 	})

@@ -4,10 +4,13 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 func TestTokenApprovalAndListings(t *testing.T) {
 	t.Parallel()
+	testtier.AvoidMidnight()
 	startLedger(t, 1).StartFinalizing()
 	expectOutput(t, "token create auditor --scopes read", "/console/#token=")
 	expectError(t, "token create payroll --scopes submit --daily 1,000", `--daily "1,000"`)

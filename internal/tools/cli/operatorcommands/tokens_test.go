@@ -15,6 +15,7 @@ import (
 
 func TestTokenAppliesToAllNodesOfAMemberAndSurvivesALostDisk(t *testing.T) {
 	testtier.RequireFull(t)
+	testtier.AvoidMidnight()
 	ledger, err := devnet.Open(t.Context(), devnet.Options{Layout: devnet.Layout{NodeCount: 4, SecondaryCount: 1}})
 	devnettest.RequireNoError(t, err)
 	t.Cleanup(func() { devnettest.RequireNoError(t, ledger.Stop()) })
