@@ -55,7 +55,12 @@ func sumCostBytes(segments []queuedSegment) (costBytes int) {
 // it again. Few peers may hold an old range, so every second request goes to the one that last supplied some.
 // The others go to random peers, so a slow or Byzantine one cannot set the pace.
 func (f *Fetcher) PollHistory(now time.Time) time.Time {
+	f.updateHistoryAge(now)
 	return slices.MinFunc([]time.Time{f.requestSegments(now), f.requestFilteredHistory(now), f.searchEnvelopes(now)}, time.Time.Compare)
+}
+
+func (f *Fetcher) updateHistoryAge(now time.Time) {
+	f.peers.needsPrunableHistory = now.Sub(f.Network.GetSlotTime(f.history.finalSlot)).Milliseconds() > f.Network.Timing.MergeDepthMs
 }
 
 func (f *Fetcher) requestSegments(now time.Time) time.Time {
@@ -163,6 +168,7 @@ func (f *Fetcher) SetFinalSlot(now time.Time, slot protocol.Slot) {
 		}
 		h.segments, h.admittedCount = slices.Delete(h.segments, 0, 1), max(0, h.admittedCount-1)
 	}
+	f.updateHistoryAge(now)
 	f.admitSegments(now)
 }
 

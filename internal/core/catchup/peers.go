@@ -48,6 +48,8 @@ type peerSelector struct {
 	rankedAt time.Time
 	// absentSigners do not vote, and so probably serve no block either.
 	absentSigners []protocol.MemberIndex
+	// needsPrunableHistory is set while the node's final block is older than the merge depth, which every retention period exceeds.
+	needsPrunableHistory bool
 }
 
 func (p *peerSelector) getState(member protocol.MemberIndex) *peerState {
@@ -76,9 +78,14 @@ func (p *peerSelector) isAbsent(member protocol.MemberIndex) bool {
 	return slices.Contains(p.absentSigners, member)
 }
 
+// isAvoided is isAbsent unless needsPrunableHistory. The absence then follows from an old certificate, and member may be the only holder.
+func (p *peerSelector) isAvoided(member protocol.MemberIndex) bool {
+	return !p.needsPrunableHistory && p.isAbsent(member)
+}
+
 // getAbsencePenalty ranks an absent signer behind the others, since each request that it ignores costs seconds.
 func (p *peerSelector) getAbsencePenalty(member protocol.MemberIndex) time.Duration {
-	if p.isAbsent(member) {
+	if p.isAvoided(member) {
 		return maxPeerBackoff
 	}
 	return 0
@@ -89,7 +96,7 @@ func (p *peerSelector) chooseLive(candidates []protocol.MemberIndex) protocol.Me
 	const maxDrawCount = 16
 	drawCount := min(maxDrawCount, 4*len(candidates))
 	for drawIndex := range drawCount { // The first half of the draws passes over absent signers.
-		if member := candidates[p.random.IntN(len(candidates))]; p.isLive(member) && (2*drawIndex >= drawCount || !p.isAbsent(member)) {
+		if member := candidates[p.random.IntN(len(candidates))]; p.isLive(member) && (2*drawIndex >= drawCount || !p.isAvoided(member)) {
 			return member
 		}
 	}
