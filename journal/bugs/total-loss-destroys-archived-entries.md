@@ -6,7 +6,7 @@ Found by an independent tester (a model), testing the operator's tools.
 
 **Cause.** A backup omits `archive/`, and the manual said that the archive needs no backup. That holds for every loss except that of all disks.
 
-**Fix.** The backup of a node that prunes, or that has started from a snapshot, has its archive. Those files never change and pruning writes them first, so they are listed after the backup's instant, 256 at a time, and do not prolong its pause. `restore` omits them from an unauthenticated backup, because a read checks only their checksums.
+**Fix.** The backup of a node that prunes, or that has started from a snapshot, has its archive. Those files never change and pruning writes them first, so they are listed after the backup's instant, 256 at a time, and do not prolong its pause. `restore` [verifies those of an unauthenticated backup](restore-drops-unauthenticated-archive.md).
 
 One unreadable file at first failed the whole backup, as an independent tester (a model) found, testing these fixes. The backup now omits it with a warning in the log, and the node fetches it again.
 

@@ -15,10 +15,10 @@ The detection of a paid file under new IDs had 11 more double payments in these 
 
 ## Storage
 
-- `restore` drops the `archive/` of an unauthenticated backup. If every backup is one after a loss of every disk, the pruned entries are not restored.
+- `restore` drops the `archive/` of an unauthenticated backup. If every backup is one after a loss of every disk, the pruned entries are not restored. [Since fixed](../bugs/restore-drops-unauthenticated-archive.md).
 - With every node on `"share"`, the keepers' backups must be less than one retention period older than the newest.
 - More than about 64 lost memos can make `limitRanges` hide held entries. The backfill asks the parties for each lost memo in turn.
-- Seen once: with an unreadable `archive/`, `backup` exits with 0, omits every chunk and prints no warning. With two damaged segments, the first backup fails and the next succeeds.
+- Seen once: with an unreadable `archive/`, `backup` exits with 0, omits every chunk and prints no warning. With two damaged segments, the first backup fails and the next succeeds. [Since fixed](../bugs/backup-omits-unreadable-archive.md).
 - A suspended party's stopped node is skipped, so a memo that only it has is given up.
 - A keeper's failed starts on a full disk shrank its reserve from 16 to 4 MiB. After a closing, a restored node serves no statement, and the manual names no step.
 - Held: 23 rounds of kills and power losses in the migration to disk format 5, six losses of every disk under load, and 73 rounds of restores around backfills.

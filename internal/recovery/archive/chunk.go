@@ -183,14 +183,16 @@ func (w *chunkWriter) closeFrame() {
 }
 
 func (w *chunkWriter) writeFile(fs vfs.FS, path string) error {
+	return durablefile.ReplaceInBackground(context.Background(), fs, path, w.writeContent)
+}
+
+func (w *chunkWriter) writeContent(file io.Writer) error {
 	w.closeFrame()
-	return durablefile.ReplaceInBackground(context.Background(), fs, path, func(file io.Writer) error {
-		if err := durablefile.WriteFrame(file, w.appendTo(nil)); err != nil {
-			return err
-		}
-		_, err := file.Write(w.frames.Bytes())
+	if err := durablefile.WriteFrame(file, w.appendTo(nil)); err != nil {
 		return err
-	})
+	}
+	_, err := file.Write(w.frames.Bytes())
+	return err
 }
 
 // chunk reads one file. It holds no descriptor.

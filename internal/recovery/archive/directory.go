@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -89,17 +90,26 @@ func (d *chunkDirectory) listFiles(position uint64, suffix string) (files []Rang
 	return files, err
 }
 
+// listAllFiles returns the ranges of the chunks of all segments. After an error, it returns those that it could list.
+func (d *chunkDirectory) listAllFiles() (files []Range, _ error) {
+	names, err := d.fs.List(d.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if segment, parseErr := strconv.ParseUint(name, 10, 64); parseErr == nil {
+			segmentFiles, listErr := d.listFiles(segment*d.network.Timing.GetSegmentEntryCount(), "")
+			files, err = append(files, segmentFiles...), cmp.Or(err, listErr)
+		}
+	}
+	return files, err
+}
+
 func (d *chunkDirectory) getHeldRanges() Ranges {
 	d.loadOnce.Do(func() {
-		var held []Range
-		names, err := d.fs.List(d.path)
-		for _, name := range names {
-			if segment, parseErr := strconv.ParseUint(name, 10, 64); parseErr == nil {
-				files, listErr := d.listFiles(segment*d.network.Timing.GetSegmentEntryCount(), "")
-				held, err = append(held, newRanges(files...)...), errors.Join(err, listErr)
-			}
-		}
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
+		held, err := d.listAllFiles()
+		if err != nil {
 			d.logger.Warn("a part of the archive cannot be listed, and counts as missing", "error", err)
 		}
 		d.held.Store(new(newRanges(held...)))

@@ -54,12 +54,18 @@ type Store struct {
 	tree          upperTree
 }
 
-// OpenStore opens the store. It writes nothing, so it works on a full disk. It must precede the first commit.
-func OpenStore(config StoreConfig) *Store {
+// newStore returns a store that has read no file.
+func newStore(config StoreConfig) *Store {
 	s := &Store{StoreConfig: config}
 	s.chunks = chunkDirectory{fs: s.FS, path: s.Directory, network: s.Network, logger: s.Logger}
 	s.cores = chunkDirectory{fs: s.FS, path: s.FS.PathJoin(s.Directory, coreDirectoryName), network: s.Network, logger: s.Logger}
 	s.tree.segmentLevel = bits.TrailingZeros64(s.Network.Timing.GetSegmentEntryCount())
+	return s
+}
+
+// OpenStore opens the store. It writes nothing, so it works on a full disk. It must precede the first commit.
+func OpenStore(config StoreConfig) *Store {
+	s := newStore(config)
 	s.tree.storedHashes = readOptionalFile(s, s.FS.PathJoin(s.Directory, treeFileName), readTreeHashes)
 	_ = s.walkTree() // The first updateTree repeats it, and reports the error.
 	s.loadClaims()

@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
 // applyUnlinkingChange is applyChange for a change after which paths no longer name their files.
@@ -33,7 +35,7 @@ func (f *FileSystem) pinFiles(paths ...string) {
 
 func (i *Image) pinTreeLocked(path string) error {
 	info, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || (err != nil && !i.needsFileUnder(path)) {
 		return nil
 	} else if err != nil {
 		return err
@@ -51,6 +53,13 @@ func (i *Image) pinTreeLocked(path string) error {
 		err = i.pinTreeLocked(filepath.Join(path, entries[index].Name()))
 	}
 	return err
+}
+
+// needsFileUnder reports whether the image has a file at or under path that the backup may not omit.
+func (i *Image) needsFileUnder(path string) bool {
+	return slices.ContainsFunc(i.files, func(file *imageFile) bool {
+		return file.handleReadError == nil && strings.HasPrefix(file.path+"/", filepath.Clean(path)+"/")
+	})
 }
 
 func (c *fileContent) pinLocked() (err error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/console"
 )
@@ -48,6 +49,9 @@ func (s *server) downloadBackup(writer http.ResponseWriter, _ *http.Request) err
 	image, err := s.CaptureImage()
 	if errors.Is(err, backup.ErrInProgress) {
 		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%v", err)
+	} else if errors.Is(err, archive.ErrUnreadable) {
+		s.Logger.Error("backup failed", "error", err)
+		return newRefusal(http.StatusInternalServerError, client.CodeInternalError, "%v", err)
 	} else if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/diskmonitor"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/statestore"
 	"github.com/lindqvist-cooperative/ledger/internal/transport"
 )
 
@@ -25,12 +26,16 @@ const (
 // errShareNeedsSpace marks a pruning step that no confirmation can make possible.
 var errShareNeedsSpace = errors.New("the oldest entries include some of which this member is a keeper")
 
+func (n *node) newArchiveConfig(state *statestore.Store) archive.StoreConfig {
+	return archive.StoreConfig{
+		FS: n.fileSystem, Directory: n.getPath(archiveDirectoryName), FilteredRangesPath: filepath.Join(n.getPath(stateDirectoryName), filteredRangesFileName),
+		Network: n.network, State: state, IsBlockFiltered: n.blocks.IsFiltered, Logger: n.Logger,
+	}
+}
+
 // openArchive must precede the first pruning and the first commit.
 func (n *node) openArchive() {
-	store := archive.OpenStore(archive.StoreConfig{
-		FS: n.fileSystem, Directory: n.getPath(archiveDirectoryName), FilteredRangesPath: filepath.Join(n.getPath(stateDirectoryName), filteredRangesFileName),
-		Network: n.network, State: n.state, IsBlockFiltered: n.blocks.IsFiltered, Logger: n.Logger,
-	})
+	store := archive.OpenStore(n.newArchiveConfig(n.state))
 	n.archive = archive.NewService(archive.Config{
 		Store: store, KeepsOnlyShare: n.KeepsOnlyArchiveShare, Self: n.self, Registerer: n.registry,
 		IsCatchingUp:    func() bool { return n.GetStatus().State == client.NodeSyncing },

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
@@ -64,6 +65,11 @@ func (n *node) addArchiveFiles(image *backup.Image) error {
 	if n.History.Retention == 0 && n.state.GetCoverage().BaseHeight == 0 {
 		return nil
 	}
+	if target, err := os.Readlink(n.archive.Directory); err == nil {
+		if _, err := os.Stat(n.archive.Directory); errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%w: %s links to %s, which does not exist", archive.ErrUnreadable, n.archive.Directory, target)
+		}
+	}
 	paths, err := n.archive.ListFilePaths()
 	if err != nil {
 		return fmt.Errorf("list the files of the archive: %w", err)
@@ -91,7 +97,7 @@ func Restore(ctx context.Context, config Config, archive io.Reader) (summary Res
 	if err := startRestore(directory); err != nil {
 		return summary, err
 	}
-	if summary, err = extractArchive(ctx, config, archive); err == nil {
+	if summary, err = extractArchive(ctx, config, archive, true); err == nil {
 		// Without the record, a directory with an intact vote log counts as one that an earlier release has kept current.
 		err = writeContinuityRecord(vfs.Default, directory, continuityBehind)
 	}
@@ -140,10 +146,11 @@ func removeData(directory string) error {
 	return errors.Join(err, durablefile.SyncDirectory(vfs.Default, directory))
 }
 
-func extractArchive(ctx context.Context, config Config, archive io.Reader) (result RestoreResult, err error) {
+// extractArchive omits the directory archiveDirectoryName unless includesChunks is set.
+func extractArchive(ctx context.Context, config Config, archive io.Reader, includesChunks bool) (result RestoreResult, err error) {
 	hasIdentity := false
 	result.Summary, err = backup.ReadArchive(archive, func(name string, content io.Reader) error {
-		if isExcludedFromBackup(name) && !strings.HasPrefix(name, archiveDirectoryName+"/") {
+		if isExcludedFromBackup(name) && (!includesChunks || !strings.HasPrefix(name, archiveDirectoryName+"/")) {
 			return nil
 		}
 		if err := writeNewFile(filepath.Join(config.DataDirectory, name), content); err != nil || name != identityFileName {

@@ -3,18 +3,24 @@ package node
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
+	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
 // startPruningCluster is startCluster with a merge depth of 4 s, and the shortest retention period at the first pruningCount members.
@@ -65,7 +71,40 @@ func TestPrunedEntriesSurviveALossOfEveryDisk(t *testing.T) {
 	result, err := Restore(t.Context(), config, bytes.NewReader(backups[0]))
 	require.NoError(t, err)
 	require.NotNil(t, result.Quarantine)
-	require.NoDirExists(t, filepath.Join(config.DataDirectory, archiveDirectoryName), "the checksums of an unauthenticated chunk prove nothing")
+	require.Zero(t, result.Quarantine.UnprovenEntryCount)
+	paths, err := filepath.Glob(filepath.Join(config.DataDirectory, archiveDirectoryName, "0*/*[0-9]"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+
+	config.DataDirectory = t.TempDir()
+	result, err = Restore(t.Context(), config, bytes.NewReader(alterArchivedID(t, backups[0], uuid.MustParse(paid.ID))))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, result.Quarantine.UnprovenEntryCount)
+	paths, err = filepath.Glob(filepath.Join(config.DataDirectory, archiveDirectoryName, "0*/*[0-9]"))
+	require.NoError(t, err)
+	require.Empty(t, paths, "the checksums of an unauthenticated chunk prove nothing")
+}
+
+// alterArchivedID returns original, a backup, without its signatures and with another ID in place of id in its chunks. Every checksum is valid.
+func alterArchivedID(t *testing.T, original []byte, id uuid.UUID) []byte {
+	directory, alteredID := t.TempDir(), id
+	alteredID[len(id)-1]++
+	_, err := backup.ReadArchive(bytes.NewReader(original), func(name string, content io.Reader) error {
+		if strings.HasPrefix(name, archiveDirectoryName+"/0") {
+			var altered bytes.Buffer
+			for frame, err := durablefile.ReadFrame(content, nil); err == nil; frame, err = durablefile.ReadFrame(content, nil) {
+				require.NoError(t, durablefile.WriteFrame(&altered, bytes.ReplaceAll(frame, id[:], alteredID[:])))
+			}
+			content = &altered
+		}
+		return writeNewFile(filepath.Join(directory, name), content)
+	})
+	require.NoError(t, err)
+	image, err := backup.NewFileSystem(vfs.Default).CaptureImage(directory, func(string) bool { return false })
+	require.NoError(t, err)
+	var altered bytes.Buffer
+	require.NoError(t, errors.Join(image.WriteArchive(&altered), image.Close()))
+	return altered.Bytes()
 }
 
 func TestUnreadableChunkFailsNoBackupAndIsFetchedAgain(t *testing.T) {

@@ -51,7 +51,7 @@ func FillGaps(ctx context.Context, config Config, archive io.Reader, assumed Bac
 		return result, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(sourceConfig.DataDirectory)) }()
-	if result.RestoreResult, err = extractArchive(ctx, sourceConfig, archive); err != nil {
+	if result.RestoreResult, err = extractArchive(ctx, sourceConfig, archive, false); err != nil {
 		return result, err
 	}
 	if assumed.IsUnaltered {

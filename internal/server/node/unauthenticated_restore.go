@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/blockstore"
@@ -26,6 +27,8 @@ type Quarantine struct {
 	ListingError error
 	// IsPruned is set if the backup lacks old history, and so may lack entries of the member.
 	IsPruned bool
+	// UnprovenEntryCount is the number of entries that the restored archive lacks because the ledger does not prove their files.
+	UnprovenEntryCount uint64
 }
 
 // newOfflineNode returns a node that can open the stores of config, and runs nothing.
@@ -42,7 +45,7 @@ func verifyRestoredLedger(ctx context.Context, config Config) (quarantine *Quara
 		return nil, err
 	}
 	_, err = migrateDirectory(n.Config)
-	err = errors.Join(err, n.findSelf(), os.RemoveAll(n.getPath(archiveDirectoryName))) // A read of a chunk checks only its checksums.
+	err = errors.Join(err, n.findSelf())
 	for _, name := range rebuildableIndexNames {
 		err = errors.Join(err, os.RemoveAll(n.getPath(name)))
 	}
@@ -51,7 +54,9 @@ func verifyRestoredLedger(ctx context.Context, config Config) (quarantine *Quara
 	}
 	if err == nil {
 		err = n.getSnapshotDirectory().VerifyRestoredState(ctx, n.newOfflineStateConfig(), func(state *statestore.Store) (err error) {
-			quarantine, err = n.limitToProvenContent(state)
+			if quarantine, err = n.limitToProvenContent(state); err == nil {
+				quarantine.UnprovenEntryCount, err = archive.RemoveUnprovenFiles(ctx, n.newArchiveConfig(state))
+			}
 			return err
 		})
 		err = errors.Join(err, n.blocks.Close())

@@ -174,6 +174,9 @@ func printQuarantine(command *cobra.Command, quarantine *node.Quarantine, direct
 		command.PrintErrln("It lacks old history, so the node stays syncing until the signers attest its balances.\n" +
 			"That history is a gap until the node has compared the member's entries in it with another member's ledger.")
 	}
+	if quarantine.UnprovenEntryCount > 0 {
+		command.PrintErrf("Archived entries that are not restored, because the ledger does not prove them: %d. Keep this backup until another node is known to hold them.\n", quarantine.UnprovenEntryCount)
+	}
 	command.PrintErrf("Pending operations that the node will not send: %d. Compare each with your own records before you repeat it.\n", len(quarantine.Operations))
 	for _, line := range quarantine.Operations {
 		command.PrintErrln("  " + line)
