@@ -1,9 +1,48 @@
-#!/usr/bin/env python3
 """A replaying node never asks the one signer that has its blocks, if that signer did not sign an old epoch's end. --control keeps that signer running."""
-from storage_support import *
+
+import re
+
+from operator_support import *
 
 HOLDER, RETURNING, MEMBER_COUNT, TIMEOUT_S = 0, 3, 9, int(os.environ.get("TIMEOUT_S", 45))
 PRUNING = [index for index in range(MEMBER_COUNT) if index not in (HOLDER, RETURNING)]
+PARAMETERS = {"merge_depth_ms": 5000, "epoch_grace_ms": 2000, "max_lifetime_ms": 30000, "default_lifetime_ms": 30000, "duplicate_window_ms": 64000, "archive_segment_entries": 256}
+
+
+def set_history_settings(devnet, index, **values):
+    path = devnet.get_path(index, "node.toml")
+    text = path.read_text()
+    for key, value in values.items():
+        text = re.sub(f"(?m)^{key} = .*\n", "", text).replace("\n[history]\n", f"\n[history]\n{key} = {json.dumps(value)}\n")
+    path.write_text(text)
+
+
+def start_ledger(workspace, member_count, settings=None, binary=None, parameters=PARAMETERS, signer_count=4):
+    devnet = found_ledger(workspace, "ledger", member_count, signer_count, parameters, binary, is_started=False)
+    for index in range(member_count):
+        set_history_settings(devnet, index, **(settings or {}).get(index, {}))
+        devnet.start_node(index)
+    wait_until_all_ready(devnet)
+    return devnet
+
+
+def create_memo_transfer(creditor):
+    transfer = create_transfer(creditor, "0.01", id=create_dated_id())
+    return {**transfer, "memo": "memo " + transfer["id"]}
+
+
+def pay_transfers(devnet, debtor, creditor, count):
+    transfers, responses = [create_memo_transfer(creditor) for _ in range(count)], []
+    def is_paid():
+        responses.append(devnet.send_request(debtor, "/v1/transfers/bulk?wait=final&timeout=10s", {"transfers": transfers})[1])
+        return all(result.get("status") == "final" for result in responses[-1].get("results", [{}]))
+    require(wait_until(is_paid, 40), f"the transfers of node {debtor} are not final: {str(responses[-1])[:400]}")
+    return responses[-1]["results"]
+
+
+def get_history(devnet, index):
+    return devnet.get_status(index).get("history", {})
+
 
 with create_workspace() as workspace:
     devnet = start_ledger(workspace, MEMBER_COUNT, {index: {"retention": "15s"} for index in PRUNING})
