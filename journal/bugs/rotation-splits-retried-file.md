@@ -14,4 +14,4 @@ The stored origins and the rules of the evidence are the same.
 
 **Cost.** That refusal remains possible if a rotation lies between a file's attempt and its correction.
 
-**Tests.** `TestAttemptAndRetryBelongToOneFileAcrossAMemoKeyRotation`, `TestOriginsOfTheSameIDsAreOneFileOnlyAcrossMemoKeys`, `TestCorrectedFileHasAnotherOriginAndTheSameIDsHash`.
+**Tests.** `TestAttemptAndRetryBelongToOneFileAcrossAMemoKeyRotation`, `TestOriginsOfTheSameIDsAreOneFileOnlyAcrossMemoKeys`, `TestCorrectedFileHasAnotherOriginAndTheSameIDsHash`, and the whole history in `TestRowWithAReplacedIDIsRefusedIfItsFileWasRetriedUnderAnotherMemoKey`.

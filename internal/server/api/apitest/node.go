@@ -41,6 +41,8 @@ const outboxDirectory = "outbox"
 type Node struct {
 	// LacksPaymentKey applies from the next start on.
 	LacksPaymentKey bool
+	// AddedMemoKeys are the private memo keys that the node loads at its next start, besides that of the genesis.
+	AddedMemoKeys [][32]byte
 
 	client.Endpoint
 	Member  string
@@ -86,10 +88,11 @@ func (l *Ledger) startNode(member protocol.MemberIndex) *Node {
 	return node
 }
 
-func (l *Ledger) getStoreConfig(member protocol.MemberIndex, fs vfs.FS) statestore.Config {
+func (l *Ledger) getStoreConfig(node *Node, fs vfs.FS) statestore.Config {
+	member := node.index
 	return statestore.Config{
 		Directory: "state", FS: fs, Network: l.network, Self: member, Blocks: ledgertest.FilteredBlocks{ReadWholeBlock: l.ReadBlock, Member: member},
-		NewReferences: api.NewReferenceFactory(member, [][32]byte{protocoltest.GetSeed(member, "memo")}),
+		NewReferences: api.NewReferenceFactory(member, node.listMemoKeys()),
 		OpenBalances:  func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(l.fixture.Balances)), nil },
 	}
 }
@@ -105,9 +108,9 @@ func (l *Ledger) runNode(node *Node) {
 	if node.LacksPaymentKey {
 		paymentSigner = nil
 	}
-	keyring, err := memo.NewKeyring(l.network, member, [][32]byte{protocoltest.GetSeed(member, "memo")})
+	keyring, err := memo.NewKeyring(l.network, member, node.listMemoKeys())
 	l.checkError(err)
-	storeConfig := l.getStoreConfig(member, node.storeFS)
+	storeConfig := l.getStoreConfig(node, node.storeFS)
 	storeConfig.Registerer, storeConfig.Logger = registry, logger
 	node.store, err = statestore.Open(storeConfig)
 	l.checkError(err)
@@ -169,6 +172,10 @@ func (l *Ledger) runNode(node *Node) {
 	l.checkError(err)
 	group.Go(func() { l.checkError(node.submissions.Run(ctx)) })
 	group.Go(func() { l.checkError(api.Serve(ctx, listener, node.Handler, nil)) })
+}
+
+func (n *Node) listMemoKeys() [][32]byte {
+	return append([][32]byte{protocoltest.GetSeed(n.index, "memo")}, n.AddedMemoKeys...)
 }
 
 // SetClockOffset sets how far the clock of the API is ahead of the system's.

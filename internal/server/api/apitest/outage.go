@@ -123,7 +123,7 @@ func (l *Ledger) DeleteState(node *Node) { node.storeFS = vfs.NewMem() }
 func (l *Ledger) StartFromSnapshot(node *Node) {
 	l.AdvanceTime(time.Duration(l.network.Timing.MergeDepthMs) * time.Millisecond)
 	l.CommitOperations()
-	store, err := statestore.Open(l.getStoreConfig(node.index, node.storeFS))
+	store, err := statestore.Open(l.getStoreConfig(node, node.storeFS))
 	l.checkError(err)
 	l.checkError(store.Install(l.captureSnapshot()))
 	l.runNode(node)
@@ -132,7 +132,7 @@ func (l *Ledger) StartFromSnapshot(node *Node) {
 
 // captureSnapshot returns the snapshot of the last commit, which must be a snapshot point.
 func (l *Ledger) captureSnapshot() statestore.Snapshot {
-	config := l.getStoreConfig(0, vfs.NewMem())
+	config := l.getStoreConfig(l.Nodes[0], vfs.NewMem())
 	store, err := statestore.Open(config)
 	l.checkError(err)
 	for index, next := range l.commits {
@@ -184,7 +184,7 @@ func (l *Ledger) FillGapsWithDisputedSlots(node *Node) {
 }
 
 func (l *Ledger) fillGapsWith(node *Node, addPage func(statestore.ProvenPage, *protocol.Certificate) error) {
-	config := l.getStoreConfig(0, vfs.NewMem())
+	config := l.getStoreConfig(l.Nodes[0], vfs.NewMem())
 	config.Blocks, config.Network = l, protocol.NewNetwork(l.fixture.Genesis)
 	source, err := statestore.Open(config)
 	l.checkError(err)
