@@ -80,10 +80,15 @@ func (o *Options) runStep(step func() error) error {
 }
 
 // runSteps calls process with consecutive ranges of the indexes below count, one per step.
-func (o *Options) runSteps(count int, process func(first, end int)) (err error) {
-	for first := 0; first < count && err == nil; first += stepLength {
+func (o *Options) runSteps(count int, process func(first, end int)) error {
+	return o.runStepsOfLength(count, stepLength, process)
+}
+
+// runStepsOfLength is runSteps with up to length indexes per step.
+func (o *Options) runStepsOfLength(count, length int, process func(first, end int)) (err error) {
+	for first := 0; first < count && err == nil; first += length {
 		err = o.runStep(func() error {
-			process(first, min(count, first+stepLength))
+			process(first, min(count, first+length))
 			return nil
 		})
 	}

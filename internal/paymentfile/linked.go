@@ -52,25 +52,22 @@ func (f *File) getKind() protocol.OperationKind {
 
 // parseLinkedMessage is parseTransactions for a pacs.004 or camt.056. Each transaction needs a search for its original.
 func (p *parser) parseLinkedMessage(first, end int) {
-	for ; first < end; first += lookupConcurrency {
-		if p.invalid.isSettled() {
-			p.appendPayment(Payment{Number: first + 1}) // It has no ID, so the message is not reported as rejected.
-			p.invalid.hasUncheckedPayments = true
-			return
-		}
-		count := min(lookupConcurrency, end-first)
-		payments, defects := make([]Payment, count), make([]error, count)
-		var group sync.WaitGroup
-		for offset := range payments {
-			group.Go(func() {
-				payments[offset].Number = first + offset + 1
-				defects[offset] = p.convertLinked(first+offset, &payments[offset])
-			})
-		}
-		group.Wait()
-		for offset := range payments {
-			p.addPayment(payments[offset], defects[offset])
-		}
+	if p.invalid.isSettled() {
+		p.appendPayment(Payment{Number: first + 1}) // It has no ID, so the message is not reported as rejected.
+		p.invalid.hasUncheckedPayments = true
+		return
+	}
+	payments, defects := make([]Payment, end-first), make([]error, end-first)
+	var group sync.WaitGroup
+	for offset := range payments {
+		group.Go(func() {
+			payments[offset].Number = first + offset + 1
+			defects[offset] = p.convertLinked(first+offset, &payments[offset])
+		})
+	}
+	group.Wait()
+	for offset := range payments {
+		p.addPayment(payments[offset], defects[offset])
 	}
 }
 

@@ -24,7 +24,8 @@ func (p *parser) parseMessage(data []byte) {
 		p.Payments = make([]Payment, 0, len(p.Message.Transactions))
 		err = p.options.runSteps(len(p.Message.Transactions), p.parseTransactions)
 	} else if err == nil {
-		err = p.options.runSteps(len(p.Message.Transactions), p.parseLinkedMessage)
+		// One search can read maxCandidateCount transfers, so a step has only those that run concurrently.
+		err = p.options.runStepsOfLength(len(p.Message.Transactions), lookupConcurrency, p.parseLinkedMessage)
 	}
 	if err != nil {
 		p.invalid.addDefect("", err)
