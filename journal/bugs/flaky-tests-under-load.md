@@ -45,3 +45,9 @@ The injection is an `-overlay` of the runtime, in which a random `select` or `Mu
 
 Twelve tests need one day of ledger time for a daily sum or a position. They call `testtier.AvoidMidnight`, which waits for the next day in the last two minutes of one.
 With a shifted clock, the tests of the API, the token store, the payment files, the client and the commands passed from 23:54 on 31 January and from 00:00 UTC.
+
+## Waits that come near their timeout
+
+A patched copy of testify logged the share of its timeout that each wait took. `TestReturningSignerCatchesUpFromSubscribers` took 6 s or 18 s of 20 s, and had not failed yet.
+In a third of the runs it stopped its signer within a second of the genesis, before that had recorded its first catch-up. Such a node asks the signers for a snapshot for 12 s before it replays, as designed.
+The test now waits for that record, and none of 24 runs had the delay. No other wait of the node's tests, apart from those for a fixed ledger time, took over 60%.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -196,6 +198,11 @@ func (n *testNode) readResponse(t *testing.T, path string) string {
 func TestReturningSignerCatchesUpFromSubscribers(t *testing.T) {
 	testtier.RequireFull(t)
 	c := startCluster(t, shortenMergeDepth)
+	// A node that stops before it has recorded its first catch-up asks the signers for a snapshot for 12 s at its next start.
+	require.Eventually(t, func() bool {
+		_, err := os.Stat(filepath.Join(c.nodes[0].config.DataDirectory, snapshotDirectoryName, "joining"))
+		return os.IsNotExist(err)
+	}, testTimeout, 20*time.Millisecond)
 	c.nodes[0].stopNode()
 	c.payWithMemo(1, 2)
 	credit := c.payWithMemo(1, 0) // The subscriber has this memo only in its archive.
