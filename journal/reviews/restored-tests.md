@@ -79,7 +79,7 @@ Each fault ran once, in a temporary copy, at a load average of up to 60 on 32 co
 
 | Row | Planted fault | Result | Still weaker |
 |---|---|---|---|
-| 1 | No timeouts for slow blocks. No demotions. | The crash on TCP catches the first. `TestPacketLossBesideAFaultyThirdKeepsThePromisedLatency` **missed** the second, and the expected failure accepts any latency above its limits. The new `TestAttacksBesideAFaultyThirdOnTCPSettleInMostRuns` catches it. | Attacks with loss on TCP, an open bug. The new test bounds only a median on 10 nodes; 4 of its 18 runs exceed 12 s, one with 19.8 s on version 4. The other two tests got no fault, and have no bound there. |
+| 1 | No timeouts for slow blocks. No demotions. No datagrams. | The crash on TCP catches the first. All three tests **missed** the second, and the expected failure accepts any latency above its limits. The new `TestAttacksBesideAFaultyThirdOnTCPSettleInMostRuns` catches it. The two tests on more nodes catch the third. | Attacks with loss on TCP, an open bug. The new test bounds only a median on 10 nodes; 4 of its 18 runs exceed 12 s, one with 19.8 s on version 4. The other two tests have no bound there. |
 | 2 | No check of an offer's signature. One confirmation fewer. The last epoch ignored. | Caught by `TestOffersOfRetiredKeysAreNotCounted`, `TestJoinWaitsWhileOnlyRetiredKeysRespond` and `TestRetiredKeysCannotAttestASnapshot`, in this order. | |
 | 3 | From version 4 on: no check of a chunk's hash, and no gap after a snapshot. | Both caught in the quick tier. | |
 | 4 | No wait for the outbox's time. A search without its removal of duplicates. | The first caught. The second **missed**, as in the first review; the new `TestSearchListsEachTransferOnceIfItBecomesFinalDuringTheRequest` catches it. | |
