@@ -6,6 +6,7 @@ Found by an independent tester (a model), testing the known issues. It has no re
 
 **Fix.** Partial. The node can know that the money does not move: a removed creditor can sign no acceptance, and from version 4 on, that of a removed debtor's transfer is rejected with `DNOR`.
 The 410 now says that the transfer will not be paid. For a debtor on version 3, whose creditor can still accept, it says "do not pay again", as before.
+The first version made that statement of a reservation between two other members too, which then paid. An independent tester (a model), testing this fix, found that, and `TestRemovedMemberStatesNoOutcomeOfOtherMembersReservation` shows it.
 
 **Considered.**
 

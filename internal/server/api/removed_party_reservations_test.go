@@ -37,3 +37,14 @@ func TestRemovedMemberLearnsThatItsReservationCannotBePaid(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedMemberStatesNoOutcomeOfOtherMembersReservation(t *testing.T) {
+	s := convertToIDScenario(t, apitest.NewLedgerFrom(t, 3, protocoltest.NewFixture(5, 5, 5)))
+	s.requireAcceptance()
+	transfer := newScenarioTransfer(1, 500)
+	reserved := s.commitOperation(transfer)
+	s.enactChange(&governance.Change{Remove: []string{s.archive.Member}}, governance.ActionPropose, governance.ActionReady)
+	require.Contains(t, s.requireLookup("410 consumed", transfer, s.archive).problem.Detail, "do not pay again")
+	acceptance := protocoltest.NewLinked(2, protocol.KindAcceptance, protocol.NewOriginal(reserved.Operation, reserved.Position), nil)
+	require.Equal(t, protocol.OutcomeApplied, s.commitOperation(acceptance).Outcome)
+}

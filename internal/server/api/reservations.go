@@ -103,7 +103,8 @@ func (s *queryService) checkLedgerContinues(reserved outbox.State) error {
 	}
 	outlook := "and this node cannot read its decision; do not pay again, and ask the node of another member"
 	// A removal is permanent. A removed creditor can sign no acceptance, and from protocol version 4 on, that of a removed debtor's transfer is rejected.
-	if (reserved.Operation.Creditor == s.Self || head.Configuration.IsVersion4()) && head.Records.IsReserved(reserved.Operation.GetKey()) {
+	isUnacceptable := reserved.Operation.Creditor == s.Self || (reserved.Operation.Member == s.Self && head.Configuration.IsVersion4())
+	if isUnacceptable && head.Records.IsReserved(reserved.Operation.GetKey()) {
 		outlook = "so it can no longer be accepted, and will not be paid; for the refusal or timeout that ends it, ask the node of another member"
 	}
 	problem := newProblem(http.StatusGone, client.CodeHistoryPruned, "transfer %s was still reserved when this member was removed at ledger size %d, %s",
