@@ -14,7 +14,7 @@ type selectedChain struct {
 	final       *dag.Block
 	anchor      protocol.Anchor
 	anchorBlock *dag.Block
-	// isUncertified is set while final comes from a snapshot. The view that finalized it is then unknown,
+	// isUncertified is set while final comes from a snapshot, and no finalization of it has arrived. Its view is then unknown,
 	// so a notarization above anchor may be an abandoned one.
 	isUncertified bool
 	// epoch is that of the anchor. updateForkChoice sets the best block.

@@ -58,6 +58,9 @@ func (c *Core) addFinalization(now time.Time, certificate *protocol.Certificate)
 	if slot <= c.chain.final.Slot {
 		if slot == c.chain.final.Slot && certificate.Checkpoint != progress.finalSummary.Checkpoint {
 			c.recordFatalError(newSafetyError("view %s finalizes %+v, but this node has finalized %+v", certificate.View, certificate.Checkpoint, progress.finalSummary.Checkpoint))
+		} else if slot == c.chain.final.Slot && c.chain.isUncertified { // No later block exists if every producer has started from this snapshot.
+			c.adoptAnchor(certificate.GetAnchor())
+			c.chain.isUncertified = c.chain.anchorBlock.Hash != c.chain.anchor.Block
 		}
 		return
 	}
