@@ -17,7 +17,7 @@ The scope is `.ci/run`, `promisecheck`, `knownissues`, `apitest`, the fault test
 | 144c8ea8 | A fixture confirms the token stores' times first. | As strict: the refusal that it removes was retryable. No gap for an unknown name: caught. |
 | 144c8ea8 | The test of version 1's times waits between fetches. | **A lighter workload** with the same assertions. One witness, and a wait for all signers: both caught. No test now sends a burst of fetches, after which a signer's full queue can cost 10 s and a short page. The result is not wrong. |
 
-## Later edits, up to 77dfedeb
+## Later edits, up to 3aca3cd2
 
 | Commit | Edit | Verdict |
 |---|---|---|
