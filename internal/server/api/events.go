@@ -182,12 +182,44 @@ func (e *eventStream) tryStartLargeWrite() bool {
 // appendFinalSteps runs the steps of one write. It starts none after half of heartbeatInterval, because each can wait for a worker.
 func (e *eventStream) appendFinalSteps(ctx context.Context, workers *httpserver.WorkerPool, ledgerSize uint64) error {
 	for stepCount, startTime := 1, time.Now(); ; stepCount++ {
-		err := workers.RunStep(ctx, func() error { return e.appendFinalChunk(ledgerSize) })
+		err := e.runStepWithHeartbeats(ctx, workers, func() error { return e.appendFinalChunk(ledgerSize) })
 		isComplete := e.cursor.Position >= ledgerSize || stepCount == maxWriteStepCount || time.Since(startTime) > heartbeatInterval/2
 		if err != nil || isComplete || !e.tryStartLargeWrite() {
 			return err
 		}
 	}
+}
+
+// runStepWithHeartbeats sends heartbeats while step waits for a worker, since a client takes a silent node for a failed one.
+// It omits step if a heartbeat is being written at its turn, because a worker must not wait for the client.
+func (e *eventStream) runStepWithHeartbeats(ctx context.Context, workers *httpserver.WorkerPool, step func() error) error {
+	var mutex sync.Mutex // Guards e, timer and isWaiting.
+	var timer *time.Timer
+	isWaiting := true
+	mutex.Lock()
+	timer = time.AfterFunc(heartbeatInterval, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isWaiting {
+			e.sendHeartbeat()
+			timer.Reset(heartbeatInterval)
+		}
+	})
+	mutex.Unlock()
+	defer func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		isWaiting = false
+		timer.Stop()
+	}()
+	return workers.RunStep(ctx, func() error {
+		if !mutex.TryLock() {
+			return nil
+		}
+		defer mutex.Unlock()
+		isWaiting = false
+		return step()
+	})
 }
 
 // sendChanges prepares one bounded write. Reversals come first, so that none follows the final or new
