@@ -12,5 +12,5 @@ Found by an independent tester (a model), testing payment files and ISO 20022. T
 
 **Tests.** `TestResentMessageIsReportedAsPaidAfterAConflict`.
 
-**Reproducer.** It stops the peers before its first run. A node that is cut off now refuses submissions at once, so it ends without a verdict. A copy that
-pauses the peers instead passes, and shows the bug in release 0.2.0.
+**Reproducer.** The original kills the peers one by one before its first run. A node refuses submissions 0.7 s after it has lost every producer, so that set-up failed in 4 of 32 runs, and in both runs with 0.6 s added.
+The copy in `internal/lab/reproducers/testdata` pauses the peers instead, which leaves over 2 s. It passed 8 of 8 runs, two of them with that delay, and shows the bug in release 0.2.0.

@@ -37,5 +37,4 @@ The detection of a paid file under new IDs had 11 more double payments in these 
 
 - An approval whose ID the administration key cancelled still shows its operation as `pending`.
 - A pipelined `OPTIONS *` with a body of many lines gets 431. 30,000 equal rows from the command of 0.4.0 took a node to 806 MB instead of 505.
-- `resent-message-reported-unpaid` failed its set-up in 4 of 32 runs, against 1 of 40 before the fixes: a node called itself cut off just after the ledger's start. That is not traced.
 - Through nginx at 1 Mbit/s, two of three uploads lost a second attempt.
