@@ -13,7 +13,7 @@ import (
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
 
-// A signer, and any node that prunes, keeps the signers' offers. In a stall they show a returning signer that a quorum has attested a
+// A signer, and any node that prunes or lacks old blocks, keeps the signers' offers. In a stall they show a returning signer that a quorum has attested a
 // snapshot, although one of that quorum is down. They also prove the snapshot of a backup.
 const (
 	attestationsFileName = "attestations"
@@ -67,7 +67,8 @@ func (d Directory) readAttestations() []byte {
 // collectAttestationsIfDue stores the offers of the live signers, until a quorum attests the latest snapshot.
 func (s *Service) collectAttestationsIfDue(ctx context.Context) error {
 	snapshots, epoch, state := s.GetSnapshots(), s.Network.GetCurrentEpoch(), &s.attestations
-	if len(snapshots) == 0 || (!epoch.IsSigner(s.Self) && s.Retention == 0) || s.isHeadOld() {
+	keepsAllBlocks := s.Retention == 0 && s.State.GetCoverage().BaseHeight == 0
+	if len(snapshots) == 0 || (!epoch.IsSigner(s.Self) && keepsAllBlocks) || s.isHeadOld() {
 		return nil
 	}
 	if latest := snapshots[len(snapshots)-1]; state.snapshot != latest || state.epochNumber != epoch.Number {
