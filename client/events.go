@@ -93,8 +93,9 @@ func (s *eventStream) prepareReconnection(ctx context.Context, monitor *heartbea
 	case errors.Is(err, errFailoverTurnEnded):
 		return nil
 	case !s.canFailOver():
-	case isOwn && monitor.hasMessage && !isStale && !errors.Is(err, errResponseTimeout) && !s.hasRetriedOwnNode:
+	case isOwn && monitor.hasMessage && !isStale && !s.hasRetriedOwnNode && (!errors.Is(err, errResponseTimeout) || c.probeOwnNode(ctx)):
 		// One broken connection does not show that the member has no node, and only its nodes have the memos.
+		// A timeout can be due to a pause of this process.
 		s.hasRetriedOwnNode = true
 	case isOwn:
 		if s.endpointIndex = 1; isStale {
@@ -299,6 +300,6 @@ func (r timedReader) Read(buffer []byte) (int, error) {
 	defer r.idleTimer.Stop()
 	startTime := time.Now()
 	count, err := r.body.Read(buffer)
-	r.monitor.readDuration += time.Since(startTime)
+	r.monitor.readDuration += min(time.Since(startTime), maxCountedReadDuration)
 	return count, err
 }

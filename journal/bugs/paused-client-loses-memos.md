@@ -1,0 +1,15 @@
+# After a pause of its own process, the Go client left its node and lost memos
+
+**Found by** an independent tester (a model), testing the clients.
+
+**Symptom.** A client with failover nodes was paused for 6 s while credits arrived. In 8 of 12 pauses it left its ready node, and yielded up to all 500 credits without their memos.
+
+**Cause.** The stream's two limits of 4 s, for silence and for a checkpoint that does not advance, counted the client's own pause against the node. Either one made it leave at once.
+
+**Fix.** After a timeout, the stream probes its own node, and connects to it once more if that is current. One read counts at most 1.5 s toward the second limit.
+
+**Cost.** A stream leaves a node that hangs after 6 s instead of 4 s, and one that passes the probe but keeps its streams silent after about 8 s.
+
+**Left.** By the code, a pause between a connection's request and its first heartbeat still moves the stream.
+
+**Test.** `TestStreamLeavesItsOwnNodeAfterAPauseOnlyIfThatNodeHasFailed`.
