@@ -1,0 +1,36 @@
+# Leads before release 0.5.0
+
+Three independent testers (models) had an hour each on commit 144c8ea8, and three more tried the fixes that followed. The machine's load average was 25 to 270, so they judged little latency.
+Each find has a file in [bugs](../bugs). None of the first three found a fork, a lost final entry or a double payment.
+
+| Area | Finds | What held |
+|---|---|---|
+| Recorded clients | None | 13 runs with 464,629 requests: upgrades from 0.4.0, six activations, three nodes of one member, 146 losses of unsynced writes on ext4, failing disks, and real packets with up to 5% loss |
+| Clients and connectors | Two wrong answers, a wrong order, a wrong refusal, two delays, and a closed stream | Files of 100,000 rows under faults, 400 tokens over TLS and HTTP/2, 240 cases of signers around the activation, and 95 saved forms of files |
+| The operator's tools | Two permanent stalls after a loss of every disk, and a slow recovery that a fix had caused | 20 of 23 random runs from every release. The others were a find, a documented 410, and a run that omitted a step of the runbook. |
+
+Six of the recorded runs reported violations. The tester judged them from the printed examples to be gaps of the checker, apart from the first two leads below, and did not check those records again.
+
+## Seen, without a reproducer
+
+- **A bulk request of 3,000 rows with memos of 2 KB, at a node that is no producer, took 17 s twice** at 5% loss with restarts. Beside a killed producer it took 12.5 s once in 34 requests. Producers took at most 5.2 s. The router's resends after the failure of its target are the suspect.
+- `wait=final` returned `pending` early, twice, at a node that was recovering its lost state.
+- For up to 7 s after a new payment key or a reinstatement, a member's lagging node gives a permanent 403 for a transfer that its other node accepts.
+- A decision that reaches a second node right after `approval_required` can get 404 instead of 503.
+- A file of 100,000 rows to one screening creditor had 51,000 rejected with `AB08`. `--cancel` beside a running file of that size stopped no row, and said so.
+- One token's 60 statements and another's 60 listings delayed a third's reads by 5 s. The history queue has no share per token.
+- After a loss of every disk, a node that is restored late from a newer backup exits with `safety check failed`. If that backup has a later epoch, it stays `syncing` and shows the abandoned transfers as `final`.
+  The status once advised `accepted_snapshot` in a case that resumed by itself, and a recovery from a subscriber's backup took 60 s for a minute of ledger.
+- Before a successor's start time, the status blames a new data directory. After the closing of a ledger of version 2 or 3, the old node gives 503 for a lack of funds.
+- A burst of fetches from the archive can cost 10 s and return a short page. No test sends one.
+
+## From the code
+
+- A memo in a restored outbox is still lost if that backup is unauthenticated, or if the node restarts between its snapshot and its backfill and the memo is not in the outbox's last 8 MiB.
+- Each epoch's end seems to cost a replay one timed-out request.
+- Member names of an early ledger that differ only in case would prevent a successor. An absent member keeps its quota weight on one.
+
+## Not tried
+
+All nodes down beyond the duplicate window; batches that are buffered exactly at the activation; wrong clocks at a closing; a successor that 0.4.0 founded; a replay from a throttled source; a day's end for limits and approvals on real processes;
+statement pages of 20 MB on slow links; a secondary that goes back to 0.4.0.
