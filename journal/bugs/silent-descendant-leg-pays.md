@@ -15,6 +15,6 @@ If a descendant arrives during the request, the repeat fences it.
 
 **Later.** The tokens of a node of release 0.4.0 [no longer suffice](replaced-secondary-leg-pays.md).
 
-**Left.** A node that goes back to release 0.4.0 still counts as upgraded until the revoking node restarts. A token that this process has created is exempt from the rules on nodes that it has never heard, and on removed ones.
+**Left.** A node that goes back to release 0.4.0 still counts as upgraded until the revoking node restarts. A token that this process has created is exempt from the rule on [nodes that it has never heard](unheard-secondary-leg-pays.md), and no longer from that on [removed ones](new-token-descendant-leg-pays.md).
 
 **Tests.** `TestVersion4RevocationFailsWhileANodeOfRelease4MayHaveAnUnknownDescendant`, `TestVersion4RevocationFailsWhileADescendantAtARemovedNodeCanPay`, `TestVersion4RevocationFailsAfterAnotherNodeHasLostItsTokens`.

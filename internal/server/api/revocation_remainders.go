@@ -35,7 +35,7 @@ func (s *submissionService) endRemainders(ctx context.Context, name string) erro
 	var gapErr error
 	waitUntil(ctx, revocationTimeout, func() bool {
 		gap, gapErr = s.Tokens.FindRecordGap(s.getTokenLedger(), name, requestTime, nodeRemovalTime, coverageTime)
-		return gapErr != nil || ((!gap.AwaitsPeer || !s.mayPayFrom(gap.ApprovalsEndTime)) && (!gap.AwaitsPeerTokens || !s.mayPayFrom(gap.DescendantsEndTime)))
+		return gapErr != nil || ((!gap.AwaitsPeer || !s.mayPayFrom(gap.ApprovalsEndTime)) && !s.isAwaitingPeerTokens(gap))
 	})
 	remainders, err := s.endApprovedPayments(ctx, tokens, requestTime, coverageTime)
 	if err = cmp.Or(gapErr, err); err != nil {
@@ -84,12 +84,28 @@ func (s *submissionService) findRecentNodeRemovalTime() time.Time {
 // mayPayFrom reports whether an operation or a counter leg that the member signed before endTime can still execute.
 func (s *submissionService) mayPayFrom(endTime time.Time) bool {
 	head := s.Store.GetHead()
-	return s.Network.GetSlotTimeMs(head.Checkpoint.Slot) <= endTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs &&
+	return s.isWithinMaxLifetime(endTime) &&
 		head.Governance.GetMemberTimes(s.Self).CutoffAtMs <= endTime.UnixMilli() && outbox.CanMemberPay(head.Configuration, s.Self)
+}
+
+// isWithinMaxLifetime reports whether the ledger time is at most max_lifetime_ms after endTime.
+func (s *submissionService) isWithinMaxLifetime(endTime time.Time) bool {
+	return s.Network.GetSlotTimeMs(s.Store.GetHead().Checkpoint.Slot) <= endTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs
+}
+
+// isAwaitingPeerTokens reports whether another node may honor a descendant that this one lacks. Before protocol version 5, that node can
+// run release 0.4.0, where the descendant outlasts a revoked payment key or a suspension, and pays once the member can pay again.
+func (s *submissionService) isAwaitingPeerTokens(gap tokenstore.RecordGap) bool {
+	configuration := s.Store.GetHead().Configuration
+	canRunRelease4 := !configuration.IsVersion5() && configuration.Members[s.Self].State != protocol.MemberRemoved
+	return gap.AwaitsPeerTokens && s.isWithinMaxLifetime(gap.DescendantsEndTime) && (canRunRelease4 || s.mayPayFrom(gap.DescendantsEndTime))
 }
 
 // describeRecordGap returns one description while a token or an approval can pay of which the node has no record.
 func (s *submissionService) describeRecordGap(gap tokenstore.RecordGap) []string {
+	if s.isAwaitingPeerTokens(gap) {
+		return []string{"any token that it created under release 0.4.0 at another node of the member, until that node runs this release, has caught up and responds, or is removed"}
+	}
 	endTime := slices.MaxFunc([]time.Time{gap.DescendantsEndTime, gap.ApprovalsEndTime}, time.Time.Compare)
 	if !s.mayPayFrom(endTime) {
 		return nil
@@ -97,8 +113,6 @@ func (s *submissionService) describeRecordGap(gap tokenstore.RecordGap) []string
 	subject := "any token that it created or payment that it approved and that a new or restored tokens directory lacks, or that only a removed node recorded, or one whose identity key was replaced"
 	if gap.AwaitsPeer {
 		subject = "any payment that it approved at another node of the member, unless that node runs this release and responds"
-	} else if gap.AwaitsPeerTokens && s.mayPayFrom(gap.DescendantsEndTime) {
-		return []string{"any token that it created under release 0.4.0 at another node of the member, until that node runs this release, has caught up and responds, or the payment key is revoked"}
 	}
 	return []string{fmt.Sprintf("%s, until %s or the revocation of the payment key",
 		subject, time.UnixMilli(endTime.UnixMilli()+s.Network.Timing.MaxLifetimeMs).UTC().Format(time.RFC3339Nano))}

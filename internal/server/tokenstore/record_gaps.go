@@ -72,13 +72,15 @@ func (s *Store) FindRecordGap(ledger Ledger, name string, requestTime, nodeRemov
 	canCreatePayer := func(token *Token) bool {
 		return token.HasScope(client.ScopeOperate) && (token.HasScope(client.ScopeSubmit) || canApprove(token))
 	}
-	descendantsEndTime := slices.MaxFunc(append(peerTimes, ownTime), time.Time.Compare)
-	if endTime := nodeRemovalTime.Add(protocol.MaxFinalityLag); !nodeRemovalTime.IsZero() && endTime.After(descendantsEndTime) { // That node may have run release 0.4.0.
-		descendantsEndTime = endTime
+	mayHaveRemoteDescendant := func(token *Token) bool { return canCreatePayer(token) && s.mayHaveBeenAtRelease4(token) }
+	descendantsEndTimes := []time.Time{selectEndTime(ownTime, func(token *Token) bool { return !token.isFromThisRun.Load() && canCreatePayer(token) })}
+	for _, peerTime := range peerTimes {
+		descendantsEndTimes = append(descendantsEndTimes, selectEndTime(peerTime, mayHaveRemoteDescendant))
 	}
-	gap.DescendantsEndTime = selectEndTime(descendantsEndTime, func(token *Token) bool {
-		return !token.isFromThisRun.Load() && canCreatePayer(token)
-	})
+	if !nodeRemovalTime.IsZero() {
+		descendantsEndTimes = append(descendantsEndTimes, selectEndTime(nodeRemovalTime.Add(protocol.MaxFinalityLag), mayHaveRemoteDescendant))
+	}
+	gap.DescendantsEndTime = slices.MaxFunc(descendantsEndTimes, time.Time.Compare)
 	if isUnknown, wasHeard := s.mayLackTokensOfRelease4(); isUnknown { // Such a node honors a descendant until it gets that one's revocation.
 		endTime := selectEndTime(s.config.GetTime().Add(protocol.MaxFinalityLag), func(token *Token) bool {
 			return (wasHeard || !token.isFromThisRun.Load()) && canCreatePayer(token)
@@ -136,6 +138,32 @@ func (s *Store) mayLackTokensOfRelease4() (isUnknown, wasHeard bool) {
 		}
 	}
 	return isUnknown, wasHeard
+}
+
+// mayHaveBeenAtRelease4 is false if this process has created token, and every other node that the member has had since had sent a
+// storeReport before. A creation at such a node succeeds only once this store has the descendant.
+func (s *Store) mayHaveBeenAtRelease4(token *Token) bool {
+	upgradedPeers := token.upgradedPeers.Load()
+	if upgradedPeers == nil {
+		return true
+	}
+	peers := s.config.ListPeers() // It precedes ListFormerPeers, so that a concurrent removal hides no peer.
+	if s.config.ListFormerPeers != nil {
+		peers = slices.Concat(peers, s.config.ListFormerPeers(token.CreatedAt.Add(-protocol.MaxFinalityLag)))
+	}
+	return slices.ContainsFunc(peers, func(peer protocol.PublicKey) bool { return !slices.Contains(*upgradedPeers, peer) })
+}
+
+// listUpgradedPeers returns the nodes that have sent a storeReport since this one started.
+func (s *Store) listUpgradedPeers() (peers []protocol.PublicKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for peer, report := range s.peerReports {
+		if !report.completionTime.IsZero() {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }
 
 // findLastRevocationTime returns the time of the last entry that revokes one of tokens, or zero if one of them has none.

@@ -70,6 +70,8 @@ type Token struct {
 	isSuspended atomic.Bool
 	// isFromThisRun is set if this process has created the token.
 	isFromThisRun atomic.Bool
+	// upgradedPeers is nil unless this process has created the token. It lists the nodes that had sent a storeReport by then.
+	upgradedPeers atomic.Pointer[[]protocol.PublicKey]
 	// holdingPeers are the other nodes that have sent the token as valid since this node started. Store.mutex guards it.
 	holdingPeers []protocol.PublicKey
 }
@@ -200,11 +202,13 @@ func (s *Store) CreateToken(creator *Token, request client.TokenRequest, currenc
 	if !request.ExpiresAt.IsZero() {
 		defined.Hash = hashExpiringSecret(secret)
 	}
+	upgradedPeers := s.listUpgradedPeers()
 	if err := s.addToken(defined); err != nil {
 		return client.Token{}, err
 	}
 	token := s.FindToken(secret)
 	token.isFromThisRun.Store(true)
+	token.upgradedPeers.Store(&upgradedPeers)
 	if err := s.syncFiles(); err != nil {
 		token.endValidity() // Nobody has its secret, and a repeat needs its name.
 		s.stateFile.version.Add(1)

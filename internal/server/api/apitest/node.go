@@ -148,6 +148,15 @@ func (l *Ledger) runNode(node *Node) {
 		CountRecentNodes: func(ledgerSize uint64, since time.Time) int {
 			return node.store.CountRecentNodes(l.network, member, ledgerSize, since)
 		},
+		ListFormerPeers: func(since time.Time) (keys []protocol.PublicKey) {
+			for number := range uint32(len(node.store.GetTransitions())) {
+				if epoch, _ := l.network.GetEpoch(number); !l.network.GetSlotTime(node.store.GetEpochEndSlot(number)).Before(since) {
+					keys = append(keys, epoch.ListIdentityKeys(member)[1:]...)
+				}
+			}
+			currentKeys := l.network.GetCurrentEpoch().ListIdentityKeys(member)
+			return slices.DeleteFunc(keys, func(key protocol.PublicKey) bool { return slices.Contains(currentKeys, key) })
+		},
 		ListPeers:     func() []protocol.PublicKey { return l.network.GetCurrentEpoch().ListIdentityKeys(member)[1:] },
 		IsCurrent:     func() bool { return !node.IsBehind.Load() },
 		GetLedgerTime: func() time.Time { return l.network.GetSlotTime(node.store.GetHead().Checkpoint.Slot) },
