@@ -7,4 +7,6 @@ Nodes alternate between refusing and accepting everything. It showed in five of 
 
 **Cause.** Not traced, and no fix was tried. A node measures only its own uplink, and this bottleneck is shared by several nodes and affects only some of their paths.
 
-**Test.** `TestKnownIssuesOfRealProcessesStillShow/full-region-link-collapses` expects less than 60% of the offered rate. The tester's script required less than half, and 12 s without a checkpoint.
+**Test.** `TestKnownIssuesOfRealProcessesStillShow/full-region-link-collapses` expects fewer than 288 final transfers/s, which is 60% of 480. The tester's script required less than half, and 12 s without a checkpoint.
+It first offered 480/s, but in one of five further runs the link carried all of that for 220 s, so the bug did not show reliably. It now offers 720/s, with the same threshold, and showed the bug in six of six runs on a busy machine.
+Without the link's limit, that load was carried in full, so the CPU is not the cause. A fix must also pass with the arguments `8 480`.

@@ -1,6 +1,6 @@
-"""A load slightly above what the link between two regions carries takes the throughput far below that capacity, and stalls finality.
+"""A load above what the link between two regions carries takes the throughput far below that capacity, and stalls finality.
 
-Arguments: [MBIT_PER_SECOND [TRANSFERS_PER_SECOND]]. --control sends 80% of the load over the same link; --unlimited removes the link's limit.
+Arguments: [MBIT_PER_SECOND [TRANSFERS_PER_SECOND]]. --control sends 384 transfers/s over the same link; --unlimited removes the link's limit.
 Needs root, ip, go and LINDQVIST_SOURCE. It runs in network namespaces of its own.
 """
 
@@ -12,8 +12,8 @@ import sys
 from packet_network import *  # noqa: F403
 
 numbers = [float(argument) for argument in sys.argv[1:] if not argument.startswith("-")]
-mbit_per_second, offered_rate = (numbers + [8, 480][len(numbers):])
-offered_rate *= 0.8 if "--control" in sys.argv else 1
+mbit_per_second, offered_rate = (numbers + [8, 384 if "--control" in sys.argv else 720][len(numbers):])
+MAX_CARRIED_RATE = 60 * mbit_per_second  # The link sometimes carries this many transfers/s without a collapse.
 REGIONS, NODE_COUNT, PERIOD_S, PERIOD_COUNT = ([0, 1, 2, 3], [4, 5, 6, 7]), 8, 20, 11
 limit = {} if "--unlimited" in sys.argv else {"mbit_per_second": mbit_per_second, "queue_ms": 200}
 rules = [{"from": source, "to": destination, "delay_ms": 60, **limit} for source, destination in (REGIONS, REGIONS[::-1])]
@@ -44,5 +44,5 @@ with start_packet_devnet(NODE_COUNT, "--signers", 7, "--producers", 7, rules=rul
         rates.append((get_ledger_size() - ledger_size) / PERIOD_S)
         print(f"{(period + 1) * PERIOD_S:3} s: {rates[-1]:4.0f} final/s {dict(code_counts)} {[devnet.get_status(index).get('state') for index in range(NODE_COUNT)]}", flush=True)
     final_rate = sum(rates[-4:]) / 4
-    report_result(final_rate < 0.6 * offered_rate, f"{final_rate:.0f} of {offered_rate:.0f} transfers/s became final in the last {4 * PERIOD_S} s; "
+    report_result(final_rate < 0.6 * min(offered_rate, MAX_CARRIED_RATE), f"{final_rate:.0f} of {offered_rate:.0f} transfers/s became final in the last {4 * PERIOD_S} s; "
                   f"the longest time without a checkpoint was {monitor.get_longest_gap(start_time)} s")
