@@ -93,7 +93,7 @@ func (s *eventStream) prepareReconnection(ctx context.Context, monitor *heartbea
 	case errors.Is(err, errFailoverTurnEnded):
 		return nil
 	case !s.canFailOver():
-	case isOwn && monitor.hasMessage && !isStale && !s.hasRetriedOwnNode && (!errors.Is(err, errResponseTimeout) || c.probeOwnNode(ctx)):
+	case isOwn && monitor.hasMessage && !isStale && !s.hasRetriedOwnNode && (!errors.Is(err, errResponseTimeout) || s.probeSilentNode(ctx)):
 		// One broken connection does not show that the member has no node, and only its nodes have the memos.
 		// A timeout can be due to a pause of this process.
 		s.hasRetriedOwnNode = true
@@ -123,6 +123,13 @@ func (s *eventStream) prepareReconnection(ctx context.Context, monitor *heartbea
 		return fmt.Errorf("%w: %w", ErrStreamInterrupted, err)
 	}
 	return err
+}
+
+// probeSilentNode reports whether the own node shows within silentNodeProbeTimeout that it is current.
+func (s *eventStream) probeSilentNode(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, silentNodeProbeTimeout)
+	defer cancel()
+	return s.client.probeOwnNode(ctx)
 }
 
 func (s *eventStream) recordProgress() { s.failureCount, s.hasRetriedOwnNode = 0, false }

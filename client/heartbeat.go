@@ -10,6 +10,8 @@ const (
 	// maxCheckpointSilence is how long a stream that could use another node waits for a heartbeat with a later
 	// checkpoint. An idle network finalizes one every 2 s.
 	maxCheckpointSilence = 4 * time.Second
+	// silentNodeProbeTimeout follows maxCheckpointSilence, and lets a stream leave a node that hangs within 5 s.
+	silentNodeProbeTimeout = 750 * time.Millisecond
 	// maxCountedReadDuration keeps a pause of this process from counting as a stall. A node sends a heartbeat every second.
 	maxCountedReadDuration = minStableDuration
 	// staleReconnectInterval is how often a stream lets a load balancer select again while its node is not current.

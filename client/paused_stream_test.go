@@ -66,7 +66,7 @@ func TestStreamLeavesItsOwnNodeAfterAPauseOnlyIfThatNodeHasFailed(t *testing.T) 
 	}{
 		"a pause beyond the timeout":   {pausedStreamTransport{[]time.Duration{6 * second}, 1, false}, "own", 5 * second},
 		"a pause on an idle ledger":    {pausedStreamTransport{[]time.Duration{second, 3500 * time.Millisecond}, 1, false}, "own", 5 * second},
-		"a node that does not respond": {pausedStreamTransport{[]time.Duration{time.Hour}, 1, true}, "failover", 7 * second},
+		"a node that does not respond": {pausedStreamTransport{[]time.Duration{time.Hour}, 1, true}, "failover", 5 * second},
 		"a ready node without streams": {pausedStreamTransport{[]time.Duration{time.Hour}, 100, false}, "failover", 10 * second},
 		"a node without checkpoints":   {pausedStreamTransport{[]time.Duration{second, second, second, second}, 1, false}, "failover", 5 * second},
 	} {

@@ -8,7 +8,8 @@
 
 **Fix.** After a timeout, the stream probes its own node, and connects to it once more if that is current. One read counts at most 1.5 s toward the second limit.
 
-**Cost.** A stream leaves a node that hangs after 6 s instead of 4 s, and one that passes the probe but keeps its streams silent after about 8 s.
+**Cost.** A stream leaves a node that hangs after about 4.8 s instead of 4 s, and one that passes the probe but keeps its streams silent after about 8 s.
+The probe first had 2 s, which broke the promised 5 s. It now has 750 ms, so a path that needs longer for a probe gains nothing from it.
 
 **Left.** By the code, a pause between a connection's request and its first heartbeat still moves the stream.
 
