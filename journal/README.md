@@ -25,6 +25,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Liveness: build variant C](decisions/consensus/liveness-choice.md): variant C with a lower base block limit exceeded 12 s in none of 30 seeds. **In force.**
 - [Acknowledged citations and one fallback](decisions/consensus/acknowledged-citations.md): producers cite what signers hold, and coordination is the one fallback. **In force.**
 - [Coordination on real links](decisions/consensus/coordination-on-real-links.md): support needs all but a third, repair pauses while finality is overdue, and signers that do not vote relay last. **In force.**
+  - [coordination-on-real-links.patch](decisions/consensus/coordination-on-real-links.patch): the later variants, behind switches.
 - [Design S: acknowledged citations and sync rounds](decisions/consensus/single-mode.md): sync rounds depend on one rotating producer, and missed 12 s. **Partly rejected.**
   - [single-mode.patch](decisions/consensus/single-mode.patch): the prototype; rejected as a whole.
 - [Header-first consensus (design H)](decisions/consensus/header-first.md): votes on headers shortened attack tails, but depend on one rotating producer. **Rejected.**
@@ -266,6 +267,8 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Leads around protocol version 5](reviews/leads-on-version-5.md): what held, and the untried leads.
 - The other places with each reported mistake, case by case: [storage](reviews/same-mistake-cases-of-storage.md), [payments](reviews/same-mistake-cases-of-payments.md), [old IDs and answers](reviews/same-mistake-cases-of-old-ids-and-answers.md), [stalls](reviews/same-mistake-cases-of-stalls.md), [tokens and clients](reviews/same-mistake-cases-of-tokens-and-clients.md).
 - [Leads after that audit](reviews/leads-after-the-same-mistake-audit.md): what held, and the untried leads.
+- [Review of the last edits of tests](reviews/edits-before-the-last-release.md): no assertion was lost, and three edits cover less.
+- [Leads before release 0.5.0](reviews/leads-before-release-0-5-0.md): what held, and the untried leads.
 
 ## Bugs
 
@@ -336,9 +339,16 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [Withheld blocks keep the latency above 4 s in some seeds](bugs/withheld-blocks-do-not-settle.md): open, or partly fixed.
 - [An overload by large transfers within the required rate was refused too late](bugs/unconfirmed-overload-exceeds-limit.md): open, or partly fixed.
 - [An export under new IDs can pay rows again that look like separate payments](bugs/export-resembles-separate-payments.md): open, or partly fixed.
-- [After a loss of every disk, a memo that only a restored outbox has is lost](bugs/memo-in-restored-outbox-is-lost.md): open, or partly fixed.
 - [For the command of 0.4.0, a file's own paid rows can count as a repeated file](bugs/release-4-append-counts-own-payments.md): open, or partly fixed.
-- [A descendant's counter leg pays if its secondary was replaced by a node of release 0.4.0](bugs/replaced-secondary-leg-pays.md): open, or partly fixed.
+- [At the limit of waiting approvals, a later row takes an earlier one's funds](bugs/approval-limit-reorders-file.md): open, or partly fixed.
+- [Approvals fill the link to a secondary node](bugs/approvals-fill-uplink.md): open, or partly fixed.
+- [A backfill stalls on a slow path](bugs/backfill-page-times-out-on-slow-path.md): open, or partly fixed.
+- [A node that lacks CPU time refuses its member's payments](bugs/overloaded-member-refuses.md): open, or partly fixed.
+- [A descendant's counter leg pays if the tokens were restored in place under release 0.4.0](bugs/overwritten-secondary-leg-pays.md): open, or partly fixed.
+- [A restarted node refuses payments until it has caught up](bugs/restart-and-upgrade-refusals.md): open, or partly fixed.
+- [A signer on a slow link refuses and delays payments](bugs/slow-link-node-refuses.md): open, or partly fixed.
+- [The node closes the event stream of a consumer that reads slowly](bugs/steady-reader-loses-stream.md): open, or partly fixed.
+- [A descendant's counter leg pays if its node of release 0.4.0 has never been heard](bugs/unheard-secondary-leg-pays.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 
@@ -436,6 +446,8 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 
 ### Fixed
 
+- [After a loss of every disk, a memo that only a restored outbox had was lost](bugs/memo-in-restored-outbox-is-lost.md): fixed.
+- [A descendant's counter leg paid if its secondary was replaced by a node of release 0.4.0](bugs/replaced-secondary-leg-pays.md): fixed.
 - [The runbook forked the ledger below a subscriber's newest backup](bugs/newest-backup-of-subscriber-is-lost.md): fixed.
 - [A removed machine revoked the member's tokens at a node that was behind](bugs/removed-machine-reaches-lagging-node.md): fixed.
 - [With a secondary node, a large request through nginx never completed on a slow link](bugs/slow-upload-through-nginx.md): fixed.
@@ -1153,6 +1165,22 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [A refusal called a reserved or corrected payment an equal, paid one](bugs/overlap-refusal-misstates-payment.md): fixed.
 - [One later equal payment still hid a repeated file from the command of 0.4.0](bugs/release-4-command-pays-hidden-file.md): fixed.
 - [The command of 0.4.0 could not retry a file with equal rows and one separate payment](bugs/release-4-retry-counts-own-attempts.md): fixed.
+- [A backup succeeded without the archive if its directory was unreadable](bugs/backup-omits-unreadable-archive.md): fixed.
+- [Cancelled payments kept a token from requesting approvals](bugs/cancelled-payments-block-approvals.md): fixed.
+- [A step from no load to 8,000 large transfers per second caused refusals](bugs/cold-step-causes-refusals.md): not reproduced.
+- [Large transfers, packet loss and a crashed third caused a collapse](bugs/collapse-at-5000-large-transfers.md): not reproduced.
+- [A revoked token's descendant paid under the member's next payment key](bugs/descendant-pays-under-new-payment-key.md): fixed.
+- [A bulk request of equal rows got no response](bugs/equal-rows-rescan-later-entries.md): fixed.
+- [A descendant's counter leg paid if the revoking process had created its ancestor](bugs/new-token-descendant-leg-pays.md): fixed.
+- [After a pause of its own process, the Go client left its node and lost memos](bugs/paused-client-loses-memos.md): fixed.
+- [A stream that waited for a worker failed over, and lost its memos](bugs/queued-stream-loses-memos.md): fixed.
+- [A replaying node never asked the only signer that had its blocks](bugs/replay-never-asks-only-holder.md): fixed.
+- [The restore of an unauthenticated backup dropped its archive](bugs/restore-drops-unauthenticated-archive.md): fixed.
+- [A message of returns stalled the history reads of other tokens](bugs/returns-block-history-reads.md): fixed.
+- [After a rotation of the memo key, a retried file counted as two files](bugs/rotation-splits-retried-file.md): fixed.
+- [After a loss of every disk, no producer made a block if the newest backup ended at a snapshot](bugs/snapshot-at-last-block-stops-producers.md): fixed.
+- [The ledger never resumed if the newest backup was of a subscriber that had started from a snapshot](bugs/subscriber-backup-from-snapshot-blocks-recovery.md): fixed.
+- [A node could panic while it stopped or restarted its components](bugs/timer-callback-reads-closed-store.md): fixed.
 
 ### Defects in tests
 

@@ -26,7 +26,6 @@ Six of the recorded runs reported violations. The tester judged them from the pr
 
 ## From the code
 
-- A memo in a restored outbox is still lost if that backup is unauthenticated, or if the node restarts between its snapshot and its backfill and the memo is not in the outbox's last 8 MiB.
 - Each epoch's end seems to cost a replay one timed-out request.
 - Member names of an early ledger that differ only in case would prevent a successor. An absent member keeps its quota weight on one.
 
