@@ -349,6 +349,7 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [A signer on a slow link refuses and delays payments](bugs/slow-link-node-refuses.md): open, or partly fixed.
 - [The node closes the event stream of a consumer that reads slowly](bugs/steady-reader-loses-stream.md): open, or partly fixed.
 - [A descendant's counter leg pays if its node of release 0.4.0 has never been heard](bugs/unheard-secondary-leg-pays.md): open, or partly fixed.
+- [The signers resume below a backup that was taken right after a snapshot's installation](bugs/installed-snapshot-backup-is-forked.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 

@@ -26,6 +26,8 @@ Six of the recorded runs reported violations. The tester judged them from the pr
 
 ## From the code
 
+- A segment directory that is a dangling link is probably omitted from a backup without a warning.
+- A node that passes `/readyz` but keeps its streams silent holds a Go client's stream for about 8 s, against 5 s. A client's pause before a stream's first heartbeat still moves the stream.
 - Each epoch's end seems to cost a replay one timed-out request.
 - Member names of an early ledger that differ only in case would prevent a successor. An absent member keeps its quota weight on one.
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // No blocks lead to the backup of such a node, so only the stored offers prove it after a loss of every disk.
@@ -25,4 +27,17 @@ func TestSubscriberThatStartedFromASnapshotStoresOffersWithoutARetentionPeriod(t
 		require.NoError(t, subscriber.collectAttestationsIfDue(t.Context()))
 		require.Equal(t, isInstalled, len(decodeSignerOffers(subscriber.Directory.readAttestations())) == testSignerCount)
 	}
+}
+
+// Signers that are restored from older backups learn of a later state only from a certificate or from stored offers.
+func TestInstalledSnapshotStillLacksAProofUntilTheNextCommit(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t)
+	cluster.startSigners(22)
+	subscriber := cluster.startNode(testJoiner, vfs.NewMem())
+	requireDownload(t, subscriber)
+	subscriber = cluster.restartNode(subscriber)
+	head := subscriber.State.GetHead()
+	require.NotZero(t, head.Checkpoint.LedgerSize)
+	testtier.RequireKnownIssue(t, "installed-snapshot-backup-is-forked", head.Certificate == nil && len(subscriber.Directory.readAttestations()) == 0)
 }
