@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // pausedStreamTransport serves the hosts own and failover in memory. Each stream ends with an event whose ID is its host.
@@ -56,6 +57,18 @@ func (p *pausedStreamTransport) RoundTrip(request *http.Request) (*http.Response
 	return response, nil
 }
 
+func readFirstEventHost(ctx context.Context, t *testing.T, transport *pausedStreamTransport) string {
+	apiClient := must(client.New(client.Config{
+		Node: client.Endpoint{URL: "https://own"}, FailoverNodes: []client.Endpoint{{URL: "https://failover"}},
+		TrustsFailoverNodes: true, HTTPClient: &http.Client{Transport: transport},
+	}))
+	for event, err := range apiClient.StreamEvents(ctx, client.EventQuery{Member: "member-001"}) {
+		require.NoError(t, err)
+		return event.ID
+	}
+	return ""
+}
+
 // The client cannot tell a pause of its own process from a silence of its node.
 func TestStreamLeavesItsOwnNodeAfterAPauseOnlyIfThatNodeHasFailed(t *testing.T) {
 	const second = time.Second
@@ -74,17 +87,18 @@ func TestStreamLeavesItsOwnNodeAfterAPauseOnlyIfThatNodeHasFailed(t *testing.T) 
 			synctest.Test(t, func(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), test.maxDuration)
 				defer cancel()
-				apiClient := must(client.New(client.Config{
-					Node: client.Endpoint{URL: "https://own"}, FailoverNodes: []client.Endpoint{{URL: "https://failover"}},
-					TrustsFailoverNodes: true, HTTPClient: &http.Client{Transport: &test.transport},
-				}))
-				for event, err := range apiClient.StreamEvents(ctx, client.EventQuery{Member: "member-001"}) {
-					require.NoError(t, err)
-					require.Equal(t, test.expectedHost, event.ID)
-					break
-				}
+				require.Equal(t, test.expectedHost, readFirstEventHost(ctx, t, &test.transport))
 				time.Sleep(time.Minute) // A scheduled probe ends.
 			})
 		})
 	}
+}
+
+func TestReadyNodeWithSilentStreamsStillHoldsAStreamBeyond5Seconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		require.Equal(t, "failover", readFirstEventHost(t.Context(), t, &pausedStreamTransport{pauses: []time.Duration{time.Hour}, pausedStreamCount: 100}))
+		testtier.RequireKnownIssue(t, "silent-stream-delays-failover", time.Since(startTime) > 5*time.Second)
+		time.Sleep(time.Minute) // A scheduled probe ends.
+	})
 }

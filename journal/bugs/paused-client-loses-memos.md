@@ -11,6 +11,7 @@
 **Cost.** A stream leaves a node that hangs after about 4.8 s instead of 4 s, and one that passes the probe but keeps its streams silent after about 8 s.
 The probe first had 2 s, which broke the promised 5 s. It now has 750 ms, so a path that needs longer for a probe gains nothing from it.
 
-**Left.** By the code, a pause between a connection's request and its first heartbeat still moves the stream.
+**Left.** Another tester measured 8.2 s for those silent streams and 9.2 s for stale heartbeats every 3 s, against 4.1 and 6.2 s before. That is `silent-stream-delays-failover`, which
+`TestReadyNodeWithSilentStreamsStillHoldsAStreamBeyond5Seconds` shows. The fix stays, because the lost memos were worse. By the code, a pause between a connection's request and its first heartbeat still moves the stream.
 
 **Test.** `TestStreamLeavesItsOwnNodeAfterAPauseOnlyIfThatNodeHasFailed`.
