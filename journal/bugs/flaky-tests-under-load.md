@@ -51,3 +51,8 @@ With a shifted clock, the tests of the API, the token store, the payment files, 
 A patched copy of testify logged the share of its timeout that each wait took. `TestReturningSignerCatchesUpFromSubscribers` took 6 s or 18 s of 20 s, and had not failed yet.
 In a third of the runs it stopped its signer within a second of the genesis, before that had recorded its first catch-up. Such a node asks the signers for a snapshot for 12 s before it replays, as designed.
 The test now waits for that record, and none of 24 runs had the delay. No other wait of the node's tests, apart from those for a fixed ledger time, took over 60%.
+
+## Left
+
+The 36 parallel cluster tests of the node's full tier exceed their timeouts if several processes start them all at once on 8 cores. Three at a time, in three processes, none failed in over ten rounds.
+`TestSilentLastHoldersAreRemovedOnceEmptyNodesHaveTheirReplacedKeys` uses up to 12 s of a wait of 20 s, probably because a guard awaits a silent member for 10 s.
