@@ -1182,6 +1182,7 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [After a loss of every disk, no producer made a block if the newest backup ended at a snapshot](bugs/snapshot-at-last-block-stops-producers.md): fixed.
 - [The ledger never resumed if the newest backup was of a subscriber that had started from a snapshot](bugs/subscriber-backup-from-snapshot-blocks-recovery.md): fixed.
 - [A node could panic while it stopped or restarted its components](bugs/timer-callback-reads-closed-store.md): fixed.
+- [The promise check took a rule of version 5 for a violation](bugs/checker-rejects-revoked-acceptance.md): fixed.
 
 ### Defects in tests
 

@@ -25,6 +25,18 @@ The ratio of the whole machine's median CPU times is 1.006 in the first series a
 The ranges overlap in every row. The median CPU time per transfer is 6 to 9% higher in the first three scenarios, and the whole machine's is 1.009 times that of 0.4.0. No run had a violation, and no p99.9 exceeded 2.9 s.
 Each build missed the limit of `byzantine`, 2.5 s, once. Each also missed a limit of `max-size` once, whose name was not recorded.
 
+The same command then compared 0.4.0 with 9a250c65, which has the product code of release 0.5.0.
+
+| Scenario | p99 of the worst region with 0.4.0, s | With the fixes | CPU per transfer at the median node with 0.4.0, µs | With the fixes |
+|---|---|---|---|---|
+| `steady` | 1.09, 0.98, 1.09 | 0.96, 1.12, 1.06 | 46.3, 41.5, 43.7 | 44.3, 45.0, 46.4 |
+| `crash` | 1.34, 1.21, 1.42 | 1.23, 1.28, 1.32 | 45.3, 45.3, 43.8 | 46.5, 46.9, 45.2 |
+| `byzantine` | 2.42, 1.73, 2.65 | 1.74, 2.19, 1.96 | 59.8, 55.1, 55.6 | 62.1, 57.8, 63.8 |
+| `max-size` | 1.99, 1.84, 1.87 | 2.85, 1.67, 1.91 | 63.9, 59.4, 58.5 | 61.0, 57.8, 61.9 |
+
+The ranges overlap in every row. The median CPU time per transfer is 3% higher, and 12% under `byzantine`; the whole machine's is 1.03 times that of 0.4.0. No transfer was refused or took over 3.1 s, and no run had a violation.
+With the fixes, one run of `max-size` missed the limit of 2.5 s. Release 0.4.0 missed it once under `byzantine`, and the limit on uncited tips once under `max-size`.
+
 ## Harder cases, on real packets
 
 Each ran three times for 0.4.0 and for 144c8ea8, alternately, with `--packets --submit bulk --accounts 100000`. The figures are those of all transfers, in the order of the runs. No run had a violation.

@@ -46,10 +46,26 @@ func (c *checker) mayBeCutOff(item *entry) bool {
 
 // mayBeRevoked reports whether a cutoff or the fence of a token that submitted item explains its rejection with DS02.
 func (c *checker) mayBeRevoked(item *entry) bool {
-	return c.mayBeCutOff(item) || slices.ContainsFunc(c.tokens, func(token tokenReport) bool {
+	return c.mayBeCutOff(item) || c.mayBeFenced(item, item.position) || c.isAcceptanceOfRevokedTransfer(item)
+}
+
+// mayBeFenced reports whether a token that submitted item has a fence before endPosition.
+func (c *checker) mayBeFenced(item *entry, endPosition int64) bool {
+	return slices.ContainsFunc(c.tokens, func(token tokenReport) bool {
 		isSubmitter := slices.ContainsFunc(c.responsesByID[item.id], func(sent *response) bool { return sent.secret == token.secret })
-		return isSubmitter && c.mayHaveFence(token, item.position)
+		return isSubmitter && c.mayHaveFence(token, endPosition)
 	})
+}
+
+// isAcceptanceOfRevokedTransfer reports whether item is an acceptance with DS02 that follows a cutoff or fence of its reserved transfer.
+// Protocol version 5 rejects those.
+func (c *checker) isAcceptanceOfRevokedTransfer(item *entry) bool {
+	original := c.entriesByID[item.getDetails().originalID]
+	if item.getKind() != kindAcceptance || item.reason != "DS02" || original == nil {
+		return false
+	}
+	revocation := c.keyRevocations[original.getDebtor()]
+	return (revocation != nil && original.position < revocation.position && revocation.position < item.position) || c.mayBeFenced(original, item.position)
 }
 
 // isAfterVersion4Entry reports whether protocol version 4 was active at the node of source when that request was sent.

@@ -59,6 +59,34 @@ func TestDS02NeedsAFenceOfItsTokenOrACutoff(t *testing.T) {
 	}
 }
 
+func TestDS02OfAnAcceptanceNeedsARevocationAfterItsTransfer(t *testing.T) {
+	// The token sent the transfer at fencedPosition, and the key's revocation lies between that and the transfer at cutOffPosition.
+	for name, test := range map[string]struct {
+		originalPosition        int
+		kind                    string
+		hasFence, hasCutoff     bool
+		isExpectedToBeExplained bool
+	}{
+		"cutoff":                    {fencedPosition, kindAcceptance, false, true, true},
+		"fence":                     {fencedPosition, kindAcceptance, true, false, true},
+		"neither":                   {fencedPosition, kindAcceptance, false, false, false},
+		"both precede the transfer": {cutOffPosition, kindAcceptance, true, true, false},
+		"a refusal is not rejected": {fencedPosition, kindRefusal, true, true, false},
+	} {
+		r := newFenceRecord()
+		decision := state{content: r.ledger[test.originalPosition].content, position: int64(len(r.ledger)), status: client.StatusRejected, reason: "DS02"}
+		decision.id, decision.details = uuid.UUID{0xff}, unique.Make(details{kind: test.kind, originalID: decision.id})
+		r.ledger = append(r.ledger, entry{state: decision})
+		if !test.hasFence {
+			r.tokens = nil
+		}
+		if !test.hasCutoff {
+			r.faults = nil
+		}
+		require.Equal(t, test.isExpectedToBeExplained, newChecker(r).mayBeRevoked(&r.ledger[decision.position]), name)
+	}
+}
+
 func TestOnlyFencesOfDifferentMembersMayShareAnID(t *testing.T) {
 	countWithFence := func(member string, id uuid.UUID) int {
 		r := newFenceRecord()

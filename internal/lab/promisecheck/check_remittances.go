@@ -46,7 +46,8 @@ func (c *checker) checkDecisions() {
 	for index := range c.ledger {
 		if item := &c.ledger[index]; item.isDecision() {
 			original := c.entriesByID[item.getDetails().originalID]
-			c.assertTrue(c.isOpen(original, item.position) == (item.status == client.StatusFinal), nil, "%v decides %v, whose first decision is %v", item, original, c.decisions[item.getDetails().originalID])
+			isDecidable := c.isOpen(original, item.position) && !c.isAcceptanceOfRevokedTransfer(item)
+			c.assertTrue(isDecidable == (item.status == client.StatusFinal), nil, "%v decides %v, whose first decision is %v", item, original, c.decisions[item.getDetails().originalID])
 			c.checkLink(item, original)
 		}
 	}
