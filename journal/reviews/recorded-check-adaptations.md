@@ -22,3 +22,17 @@ The reviewer, who wrote neither, still found two loose spots: a refused `retry_o
 
 The reconciliation checker got the same rule, and expects expired transfers in a search. The reviewer found it at least as strict. It passed three runs. Two others hung; in the one that was examined,
 its own faults had erased two of four signers within 8 s, which needs an override.
+
+## The extension for release 0.5.0
+
+A tester (a model) added real packets, lost unsynced writes, disk faults, approvals and the upgrade from 0.4.0, with three exemptions for violations in its own runs.
+An independent tester (a model) found each justified but too wide, and narrowed it.
+
+| Exemption | Why the promises allow it | It applied to | It now needs |
+|---|---|---|---|
+| A pending ID's expiry changes | `revoke-payment-key` replaces a pending operation with a cancellation. | Every pending cancellation | That command at a node of the member, between the two requests |
+| A 500, a refused repeat, or an early end of `wait` | After a failed write, a node stops, and promises only to serve no wrong data. | 25 s after any power cut or frozen disk, in a run with disk faults | A request that overlaps a full or failing disk of its node |
+| A repeat gets `approval_declined` | A decline cancels the ID. | Every ID | An earlier decline of that ID |
+
+The records that prompted them were not checked again, and nobody has reviewed the narrower forms. With `--packets`, `lie` had no effect; that node now runs the lab's program.
+[The check of release 0.5.0](promise-check-of-release-0-5-0.md) has the runs.

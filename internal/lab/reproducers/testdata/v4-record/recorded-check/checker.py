@@ -5,12 +5,13 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict, namedtuple
 from itertools import accumulate
 
+from approvals import check_approvals
 from cluster import format_member
 from model import DECISION_TYPES, Model, compute_retry_id, get_id_time, has_authority, list_postings, parse_cents, parse_time
 from recorder import TERMINAL_STATUSES, TOKEN_DAILY_LIMIT, TOKEN_PAYMENT_LIMIT, get_status, list_results, remove_fields
 
 ENTRY_FIELDS = ("type", "id", "debtor", "debit_account", "creditor", "credit_account", "amount", "currency", "expires_at", "time", "settle_by", "label", "original_id", "original_position")
-REFUSAL_CODES = ("invalid_field", "id_conflict", "syncing", "stalled", "overloaded", "not_final", "batch_refused", "unauthenticated", "limit_exceeded", "key_not_authorized", "unknown_preceding_id", "equal_payment", "history_pruned")
+REFUSAL_CODES = ("invalid_field", "id_conflict", "syncing", "stalled", "overloaded", "not_final", "batch_refused", "unauthenticated", "limit_exceeded", "key_not_authorized", "unknown_preceding_id", "equal_payment", "history_pruned", "approval_required", "approval_declined", "missing_scope")
 MAX_CHECKPOINT_AGE_S = 12
 INFINITY = float("inf")
 # request is None in a look-up. result is an operation, a problem, or {} without a response.
@@ -85,7 +86,7 @@ class Checker:
         return self.model.epochs[-1].members[member].get("state") == "removed"
 
     def is_previous_release(self, record):
-        return self.model.permits_retries and not self.has_fault(record["node"], 0, record["end"], "upgrade")
+        return self.setup["options"]["version"].startswith("upgrade") and not self.has_fault(record["node"], 0, record["end"], "upgrade")
 
     def has_fault(self, node, start, end, action="disk-loss"):
         times = self.fault_times[node, action]
@@ -96,11 +97,37 @@ class Checker:
         pauses = zip(self.fault_times[node, "SIGSTOP"], self.fault_times[node, "SIGCONT"])
         return self.has_fault(node, start, end, "start") or any(start < paused and paused + 5.5 < resumed < end for paused, resumed in pauses)
 
+    def has_failed_disk(self, record):
+        """Whether the request overlaps a disk-full or disk-error fault of its node. A full disk is freed up to 3 s after its disk-fault-exit record."""
+        fault_times = self.fault_times[record["node"], "disk-full"] + self.fault_times[record["node"], "power-cut"]
+        return any(max(start for start in fault_times if start < other["end"]) < record["end"] and record["start"] < other["end"] + 3
+                   for other in self.records_by_kind["disk-fault-exit"] if other["node"] == record["node"])
+
+    def is_declined(self, operation_id, record):
+        return any(other["id"] == operation_id and other["body"]["status"] == "declined" and other["start"] < record["end"] for other in self.records_by_kind["decision"])
+
+    def has_key_revocation(self, earlier, later):
+        """Whether revoke-payment-key, whose timeout is 30 s, can have run at the node's member between two requests."""
+        return any("revoke-payment-key" in command["arguments"] and self.get_member(command["node"]) == self.get_member(later["node"]) and earlier["start"] < command["end"] < later["end"] + 30
+                   for command in self.records_by_kind["command"])
+
+    def is_retired(self, record):
+        return any(other["node"] == record["node"] and other["end"] < record["end"] for other in self.records_by_kind["retirement"])
+
+    def check_handoffs(self):
+        for record in self.records_by_kind["handoff"]:
+            key, node = (format_member(record["member"]), record["id"]), record["retired_node"]
+            if any(other.record["node"] == node and other.request and get_status(other.result) == "pending" and not self.has_fault(node, other.record["start"], INFINITY, "outbox-loss") for other in self.observations[key]):
+                holds = get_status(record["response"]) in TERMINAL_STATUSES
+                self.check("D2", "retired-node-hands-its-operations-over", holds, *([] if holds else [record["response"], self.describe_life_cycle(key)]))
+
     def is_shutting_down(self, record):
         """A promotion also makes both nodes of the member reopen their stores, and so does a step of a node's time."""
         if any(fault.get("members") == [record["node"]] and "clock_offset_ms" in fault.get("degradation", {}) and 0 < record["end"] - self.setup["start_time"] - fault["at_seconds"] < 20 for fault in self.setup["schedule"]):
             return True
         promotions = [command for command in self.records_by_kind["promotion"] if self.get_member(command["node"]) == self.get_member(record["node"]) and command["end"] < record["end"]]
+        if self.has_failed_disk(record) or self.is_retired(record):
+            return True
         return bool(promotions) or self.has_fault(record["node"], record["start"] - 6, record["end"], "SIGTERM")
 
     def check_record(self):
@@ -120,6 +147,7 @@ class Checker:
         for entry in entries:
             self.check_entry_has_request(entry)
         self.check_row_order()
+        self.check_handoffs()
         self.check_tokens()
         self.check_equal_payments()
         self.check_event_streams()
@@ -150,6 +178,8 @@ class Checker:
 
     def check_processes(self):
         self.check("J1 H18", "no-node-exits-by-itself", not self.records_by_kind["crash"], *self.records_by_kind["crash"])
+        for record in self.records_by_kind["disk-fault-exit"]:
+            self.check("J3", "failed-write-gives-exit-status-74", record["status"] in (None, 74), record)
         self.check("-", "recorder-has-no-error", not self.records_by_kind["recorder-error"], *self.records_by_kind["recorder-error"][:1])
         final_statuses = [(record["node"], record["response"]) for record in self.records_by_kind["status"] if record["start"] > self.final_phase_start and record["response"].get("state") != "ready"]
         self.check("B2 B16 D2 J19", "cluster-becomes-quiescent", self.records_by_kind["quiescence"][0]["is_reached"], *final_statuses[:2])
@@ -162,7 +192,7 @@ class Checker:
         if code >= 400:
             self.check("E20", "problem-is-well-formed", response.get("status") == code and "code" in response and "retryable" in response
                        and (code not in (429, 503) or record.get("retry_after", "absent in streams") is not None), record)
-            self.check("E20 J2", "no-internal-error", code != 500, record)
+            self.check("E20 J2", "no-internal-error", code != 500 or self.has_failed_disk(record), record)
         if code == 410 and self.setup["options"]["timing"] == "default" and not self.is_removed(self.get_member(record["node"])):
             self.check("J23", "full-history-gives-no-410", False, record)
         if record["start"] > self.final_phase_start and (record.get("is_party") or record["kind"] in ("listing", "statement", "submit")) and not (self.is_removed(self.get_member(record["node"])) and (record["kind"] == "submit" or "position" in response)):
@@ -213,6 +243,8 @@ class Checker:
             return
         if result.get("code") in ("syncing", "stalled", "overloaded") and not self.is_shutting_down(record) and "reference block" not in result["detail"] and not self.is_partitioned(record):
             check_rule("B2 B17", "healthy-node-refuses-nothing", self.measure_healthy_time(node, record["start"] - 12, record["end"] + 5) < 16.5, observation)
+        if any(self.has_fault(node, record["start"] - 40, record["end"] + 13, action) for action in ("agent-pause", "agent-kill")):
+            return
         has_old_key = record["mode"] == "batch" and "keys" in self.setup["options"]["governance"]
         if status == "pending" and not has_old_key and not self.has_fault(node, record["start"], INFINITY, self.outbox_loss_action):
             end = min((parse_time(entry["time"]) for entry in self.model.entries_by_key.get(key, []) + self.model.markers_by_key.get(key, [])), default=INFINITY)
@@ -366,9 +398,10 @@ class Checker:
             check_rule("D4 E3", "repeat-returns-stored-state", is_excused or (status not in (None, "pending", "tentative") and result.get("position") == consumed[0].result["position"]), observation, consumed[0])
         requests = [other.request for other in observations if other.request and not is_cancellation(other)]
         if request and result and not consumed and any(other.request == request for other in stored) and all(get_content(other) == get_content(request) for other in requests):
-            check_rule("D4", "repeat-of-acknowledged-request-is-not-refused", status or is_excused or code in ("outcome_unknown", "outdated_signature", "history_pruned"), observation)
+            check_rule("D4", "repeat-of-acknowledged-request-is-not-refused", status or is_excused or code in ("outcome_unknown", "outdated_signature", "history_pruned") or (code == "approval_declined" and self.is_declined(request["id"], record)), observation)
         if status == "pending" and (pending := [other for other in stored if other.result["status"] == "pending"]) and not any(map(is_cancellation, observations)) and record.get("mode") != "batch" and not self.is_previous_release(pending[0].record):
-            check_rule("D31", "repeat-keeps-the-stored-expiry", pending[0].result["expires_at"] == result["expires_at"], observation, pending[0])
+            is_cancelled_by_revocation = result["type"] == "cancellation" and self.has_key_revocation(pending[0].record, record)
+            check_rule("D31", "repeat-keeps-the-stored-expiry", is_cancelled_by_revocation or pending[0].result["expires_at"] == result["expires_at"], observation, pending[0])
 
     def check_resolution(self, key, observations, check_rule):
         for final in observations:
@@ -395,6 +428,8 @@ class Checker:
             self.check(promises, rule, holds, *([] if holds else [self.describe_life_cycle(key), [(epoch.first_position, round(epoch.time - self.setup["start_time"], 1)) for epoch in cutoffs]]))
 
         causes = [observation for observation in observations if not is_cancellation(observation) and has_same_content(observation.request, entry)]
+        if entry["is_cancellation"] and any(record["id"] == entry["id"] for record in self.records_by_kind["decision"]):  # A decline, or the revocation of its approver.
+            return
         if entry["type"] == "cancellation" and not observations and cutoffs:  # That of a barrier's note.
             return
         if not self.check("A3 C3 C24", "entry-has-a-request", observations if entry["type"] == "cancellation" else causes, entry):
@@ -452,6 +487,10 @@ class Checker:
         # The end of the first successful revocation that started after the creation, and the start of the first one that can have ended the token.
         revoked_times = {serial: min((other["end"] for other in revocations[serial] if other["code"] == 200 and other["start"] > token["end"] and not self.is_previous_release(other)), default=INFINITY) for serial, token in tokens.items()}
         valid_times = {serial: min((other["start"] for other in revocations[serial] if other["end"] > token["start"] or other["code"] != 200 and not any(later["code"] == 200 and other["end"] < later["end"] < token["start"] for later in revocations[serial])), default=INFINITY) for serial, token in tokens.items()}
+        for serial, token in tokens.items():  # A parent precedes its descendants.
+            if parent := token["token"]:
+                revoked_times[serial], valid_times[serial] = min(revoked_times[serial], revoked_times[parent]), min(valid_times[serial], valid_times[parent])
+        check_approvals(self, tokens, revoked_times)
         for record in self.records:
             if serial := record.get("token"):
                 if record["start"] > revoked_times[serial] + 12 and record["code"]:
@@ -468,7 +507,7 @@ class Checker:
                 if is_paid and used and None not in used:
                     holds = unix_s <= max(revoked_times[serial] for serial in used)
                     self.check("H24", "nothing-pays-after-its-token-is-revoked", holds, *([] if holds else [self.describe_life_cycle(key), [revoked_times[serial] - self.setup["start_time"] for serial in used]]))
-            if is_paid and len(serials) == 1 and (serial := next(iter(serials))) and "limits" in tokens[serial]["body"] and entry["type"] in ("transfer", "exchange", "return"):
+            if is_paid and len(serials) == 1 and (serial := next(iter(serials))) and "limits" in tokens[serial]["body"] and tokens[serial]["body"]["name"].startswith("token-") and entry["type"] in ("transfer", "exchange", "return"):
                 spent_cents[serial] += parse_cents(entry["amount"]) * (self.model.decisions.get(entry["position"], {"type": "acceptance"})["type"] == "acceptance")
                 self.check("H5 H6", "payment-is-within-its-token-limit", parse_cents(entry["amount"]) <= parse_cents(TOKEN_PAYMENT_LIMIT), entry["id"])
             # From version 5 on, a fence or cutoff of a reserved transfer's debtor also rejects its acceptance.
@@ -479,6 +518,8 @@ class Checker:
                 if self.model.get_epoch(original["position"]).version >= 5:
                     counter_serials = {cause.record["token"] for cause in original.get("causes", [])}
             if (entry["status"], entry.get("reason")) == ("rejected", "DS02") and not entry["is_cancellation"] and not entry["is_cut_off"] and serials and not self.model.suspensions[entry.get("creditor", key[0])] and parse_time(entry["expires_at"]) > self.model.max_version_3_expiry * (entry["type"] == "exchange"):
+                subject = self.model.entries[entry["original_position"]] if entry["type"] == "acceptance" else entry
+                counter_serials |= {record["token"] for record in self.records_by_kind["decision"] if record["id"] == subject["id"]}
                 holds = any(serial and valid_times[serial] < unix_s + 1 for serial in serials | counter_serials)
                 self.check("H24 D5", "fence-ends-only-revoked-tokens", holds, *([] if holds else [self.describe_life_cycle(key)]))
         for serial, cents in spent_cents.items():
@@ -719,7 +760,7 @@ class Checker:
         for consumer, record in {record["consumer"]: record for record in self.records_by_kind["events"]}.items():
             member, cursor = format_member(record["member"]), record["events"][-1]["id"] if record["events"] else record["cursor"]
             is_at_head = cursor == "latest" or int(cursor.split("-")[0]) > self.events_by_member[member][-1]["position"]
-            if record["is_pinned"] and not self.is_removed(self.get_member(record["node"])) and self.check("E5 J19", "consumer-reaches-the-head", is_at_head, self.summarize_record(record), record["response"]) and consumer not in late_consumers:
+            if record["is_pinned"] and not self.is_retired(record) and not self.is_removed(self.get_member(record["node"])) and self.check("E5 J19", "consumer-reaches-the-head", is_at_head, self.summarize_record(record), record["response"]) and consumer not in late_consumers:
                 expired_ids = {operation_id for operation_id, _, _ in expiry_counts[consumer]}
                 for key, observations in self.observations.items():
                     reports = [other for other in observations if key[0] == member and other.record["node"] == record["node"] and get_status(other.result) == "expired" and other.result["type"] != "note"]
@@ -729,7 +770,7 @@ class Checker:
     def print_report(self, example_count):
         faults = Counter(fault.get("cause", fault["action"]) for fault in self.records_by_kind["fault"])
         print(f"{sum('start' in record for record in self.records)} requests, {len(self.observations)} IDs, {len(self.model.entries)} entries (version 4 from position {self.model.activation_position}), "
-              f"{len(self.model.epochs)} epochs, {sum(map(len, self.model.cutoffs.values()))} cutoffs, {len(self.counts)} rules, "
+              f"version 5 from {next((epoch.first_position for epoch in self.model.epochs if epoch.version >= 5), None)}, {len(self.model.epochs)} epochs, {sum(map(len, self.model.cutoffs.values()))} cutoffs, {len(self.counts)} rules, "
               f"{len(self.setup['partitions']) // 2} partitions, faults {dict(faults)}")
         print("entries:", dict(Counter("cancellation" if entry["is_cancellation"] else entry["type"] + "/" + entry["status"] for entry in self.model.entries)))
         print("rejections:", dict(Counter(entry["reason"] for entry in self.model.entries if entry["status"] == "rejected" and not entry["is_cancellation"])))

@@ -56,7 +56,7 @@ class Cluster:
         self.record_lock, self.thread_state = threading.Lock(), threading.local()
         self.random = random.Random(options.seed)
         self.devnet = self.process = None
-        self.outage_end = 0
+        self.outage_end, self.is_activating = 0, False
         self.busy_nodes, self.disk_fault_lock = set(), threading.Lock()
 
     def get_member(self, node):
@@ -110,6 +110,8 @@ class Cluster:
         return code, output
 
     def get_initial_binary(self, name):
+        if self.options.version == "upgrade-5":
+            return str(Path(os.environ["LINDQVIST_RELEASES"], "0.4.0/bin", name))
         return str(Path(os.environ["LINDQVIST_PREVIOUS_BIN"], name).resolve()) if self.options.version == "upgrade" else get_binary(name)
 
     def start_devnet(self, *flags):
@@ -127,16 +129,20 @@ class Cluster:
         faults_file.write_text(json.dumps(self.partitions + self.plan_degradations()))
         flags = ["--seed", random.SystemRandom().getrandbits(40), "--nodes", self.member_count, "--secondaries", options.secondaries, "--balances", balances_file, "--protocol-version", options.genesis_version]
         flags += ["--signers", self.signer_count, "--producers", self.signer_count]
-        if options.timing != "default" or options.governance or options.third_nodes:
+        starts_nodes = options.third_nodes or options.packets or options.volumes
+        if options.timing != "default" or options.governance or starts_nodes:
             self.start_devnet(*flags)
             self.process.terminate()
             self.process.wait()
             self.add_third_nodes()
+            self.prepare_machines()
             self.replace_genesis()
             self.generate_rotated_keys()
+            self.configure_payment_keys()
+            self.sync_volumes()
             flags = flags[:2]
         conditions_file = self.directory / "conditions.json"
-        if options.third_nodes:
+        if starts_nodes:
             self.start_all_nodes(conditions_file, json.loads(faults_file.read_text()))
         else:
             self.start_devnet(*flags, "--faults", faults_file)
@@ -169,6 +175,7 @@ class Cluster:
     def start_all_nodes(self, conditions_file, faults):
         """Replace the command devnet, which cannot run a member's third node."""
         os.environ["GOMAXPROCS"] = "2"
+        faults = [fault for fault in faults if fault["action"] == "lie" or not self.options.packets]  # The forwarder applies the partitions.
         conditions = json.loads(conditions_file.read_text()) | {"faults": sorted(faults, key=lambda fault: fault["at_seconds"])}
         conditions.pop("load_start", None)
         conditions_file.write_text(json.dumps(conditions))
@@ -207,10 +214,10 @@ class Cluster:
         """Each node of the three busiest members loads three further payment and memo keys, which --governance keys publishes."""
         for member in self.members_by_load[:3 * ("keys" in self.options.governance)]:
             for generation in range(3):
-                code, output = self.run_command("keygen", "rotate", "--config", self.devnet.get_path(member, "node.toml"), "--output", self.devnet.get_path(member, f"keys-{generation}.json"), "payment", "memo")
+                code, output = self.run_command("keygen", "rotate", "--config", self.devnet.get_path(member, "node.toml"), "--output", self.devnet.get_path(member, f"keys-{generation}.json"), "payment", "memo", *["identity", "consensus"] * ("node-keys" in self.options.governance))
                 require(code == 0, f"keygen rotate of member {member}: {output}")
             for node in self.list_nodes(member)[1:]:
-                shutil.copytree(self.devnet.get_path(member, "keys/rotated"), self.devnet.get_path(node, "keys/rotated"), dirs_exist_ok=True)
+                shutil.copytree(self.devnet.get_path(member, "keys/rotated"), self.devnet.get_path(node, "keys/rotated"), dirs_exist_ok=True, ignore=shutil.ignore_patterns("identity*", "consensus*"))
 
     def stop_cluster(self):
         for process in list(self.devnet.processes.values() if self.devnet else []) + [self.process] * bool(self.process):
@@ -219,6 +226,8 @@ class Cluster:
 
     def choose_node(self):
         """The nodes of three members carry most of the load, and get most of the faults."""
+        if self.is_activating:  # The vote needs 90% of the signers.
+            return self.random.randrange(self.signer_count, self.node_count)
         if self.random.random() < 0.7:
             return self.random.choice(self.list_nodes(self.random.choice(self.members_by_load[:3])))
         return self.random.randrange(self.node_count)
@@ -233,6 +242,7 @@ class Cluster:
             offset_s += duration_s + self.random.uniform(10, 25)
         while "isolate" in self.options.faults and offset_s < self.options.duration - 35:
             node, duration_s = self.random.choice(self.list_nodes(self.random.choice([1, 1, self.member_count - 1, 0]))), self.random.choice([10, 20, 30])
+            node = self.list_nodes(len(schedule) // 2 % 2)[-1] if "retire" in self.options.governance else node
             schedule += [{"at_seconds": offset_s, "action": "partition", "sides": [[node], sorted(set(range(self.node_count)) - {node})]}, {"at_seconds": offset_s + duration_s, "action": "heal"}]
             offset_s += duration_s + self.random.uniform(5, 9)
         return schedule
@@ -240,6 +250,10 @@ class Cluster:
     def find_isolated_member(self):
         offset_s = time.time() - self.start_time
         return next((self.get_member(split["sides"][0][0]) for split, heal in zip(self.partitions[::2], self.partitions[1::2]) if split["at_seconds"] < offset_s < heal["at_seconds"]), None)
+
+    def find_isolated_node(self):
+        offset_s = time.time() - self.start_time
+        return next((split["sides"][0][0] for split, heal in zip(self.partitions[::2], self.partitions[1::2]) if split["at_seconds"] < offset_s < heal["at_seconds"]), None)
 
     def plan_degradations(self):
         schedule = [{"at_seconds": 5, "action": "lie", "members": [self.archive_node - 1], "behaviors": self.options.behaviors}] * ("lie" in self.options.faults)
@@ -274,7 +288,7 @@ class Cluster:
             self.stop_node(node, signal.SIGKILL if action == "kill" else signal.SIGTERM)
             time.sleep(duration_s)
             self.start_node(node)
-        elif node != self.archive_node and not self.list_outdated_binaries() and self.disk_fault_lock.acquire(blocking=False):  # One signer recovers its votes at a time.
+        elif node != self.archive_node and not self.is_outdated(node) and self.disk_fault_lock.acquire(blocking=False):  # One signer recovers its votes at a time.
             try:
                 if action == "rollback":
                     self.stop_node(node)
@@ -289,11 +303,16 @@ class Cluster:
                     self.add_record("fault", node=node, action="outbox-loss")
                 for name in {"state-loss": ("blocks", "state"), "outbox-loss": ("outbox",)}.get(action, ("",)):
                     shutil.rmtree(data_directory / name)
+                if action == "machine-loss" and len(self.list_nodes(self.get_member(node))) > 1:
+                    self.add_record("fault", node=node, action="tokens-loss")
+                    shutil.rmtree(self.devnet.get_path(node, "tokens"))
                 if action == "rollback":
                     image.rename(data_directory)
                 elif action == "restore":
                     self.run_command("restore", "--config", self.devnet.get_path(node, "node.toml"), backup)
                     backup.unlink()
+                if action != "restore":
+                    self.sync_volumes([node])
                 self.start_node(node)
                 wait_until(lambda: self.has_recovered(node), 30)
             finally:
@@ -301,13 +320,16 @@ class Cluster:
 
     def list_outdated_binaries(self):
         """Disk faults wait for the end of a rolling upgrade, because the commands of this release write the later disk format."""
-        return {node["command"][0] for node in self.devnet.nodes} - {get_binary("lindqvist-lab")}
+        return {node["command"][0] for node in self.devnet.nodes} - {get_binary("lindqvist-lab"), get_binary()}
+
+    def is_outdated(self, node):
+        return self.devnet.nodes[node]["command"][0] in self.list_outdated_binaries() if self.options.mixed_duration else bool(self.list_outdated_binaries())
 
     def upgrade_node(self, node):
         wait_until(lambda: node not in self.busy_nodes, 120)
         self.busy_nodes.add(node)
         self.stop_node(node, signal.SIGTERM)
-        self.devnet.nodes[node]["command"][0] = get_binary("lindqvist-lab")
+        self.devnet.nodes[node]["command"][0] = get_binary(Path(self.devnet.nodes[node]["command"][0]).name)
         self.add_record("fault", node=node, action="upgrade")
         self.start_node(node)
         wait_until(lambda: self.has_recovered(node), 10)
@@ -329,12 +351,16 @@ class Cluster:
         while time.time() < self.start_time + self.options.duration - 15:
             self.restart_crashed_nodes()
             action = self.random.choice(actions or [None])
-            nodes = range(self.node_count) if action == "power-loss" and self.random.random() < 0.4 else [self.choose_node()] * bool(action)
+            nodes = range(self.node_count) if action == "power-loss" and not self.is_activating and self.random.random() < 0.4 else [self.choose_node()] * bool(action)
             duration_s = self.random.choice([0.1, 1, 3, 6, 18] if len(nodes) == 1 else [0.1, 3])
             if action == "stall" and self.random.random() < 0.4:
                 nodes, duration_s = range(self.archive_node - (self.signer_count + 2) // 3, self.archive_node), self.random.choice([8, 16, 35])
             if action == "outage" and time.time() > self.outage_end - 30 and time.time() < self.start_time + self.options.duration - 110:
                 duration_s, self.outage_end = 90, time.time() + 90
+            if action in ("blackout", "long-stall"):  # Once, and beyond the duplicate window of double-window.
+                if self.outage_end or time.time() < self.start_time + 35:
+                    continue
+                action, nodes, duration_s, self.outage_end = "kill", range(self.node_count) if action == "blackout" else range(1, 2 + self.signer_count // 3), 66, time.time() + 66
             for node in set(nodes) - self.busy_nodes:
                 self.busy_nodes.add(node)
                 threads.append(threading.Thread(target=self.run_fault, args=({"power-loss": "kill", "stall": "pause", "outage": "kill"}.get(action, action), node, duration_s), daemon=True))

@@ -13,6 +13,7 @@ from collections import defaultdict, deque
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
+from approvals import use_approvals
 from cluster import OPENING_BALANCES, format_member, format_time, parse_time, wait_until
 
 try:
@@ -76,6 +77,7 @@ class Recorder:
         self.max_lifetime_s = json.loads(open(cluster.devnet.genesis_file).read())["timing"]["max_lifetime_ms"] / 1000
         self.tokens, self.max_ledger_size = defaultdict(list), 0
         self.suspended_members, self.removed_nodes = ([1] + [cluster.member_count - 1] * ("remove" not in cluster.options.governance)) * ("suspend" in cluster.options.governance), []
+        self.retired_nodes, self.avoided_nodes = [], []
         self.proposal_lock = threading.Lock()
         self.recent_keys, self.final_transfers, self.acknowledged_keys, self.eventful_keys = deque(maxlen=300), deque(maxlen=400), set(), set()
         self.old_operations, self.incoming_transfers = [], defaultdict(dict)
@@ -84,7 +86,7 @@ class Recorder:
         return self.cluster.members_by_load[min(int(random.expovariate(0.45)), self.cluster.member_count - 1)]
 
     def choose_own_node(self, member):
-        return random.choice(self.cluster.list_nodes(member))
+        return random.choice([node for node in self.cluster.list_nodes(member) if node not in self.avoided_nodes])
 
     def choose_any_node(self):
         return random.randrange(self.cluster.node_count)
@@ -324,7 +326,7 @@ class Recorder:
     def send_signed_batch(self, member=None, old_items=()):
         member = self.choose_member() if member is None else member
         code, network = self.send_request("network", self.choose_own_node(member), "/v1/network")
-        keys = [load_pem_private_key(path.read_bytes(), None) for path in self.cluster.devnet.get_path(member, "keys").rglob("payment*.key")]
+        keys = [load_pem_private_key(path.read_bytes(), None) for path in self.cluster.devnet.get_path(member, "keys").rglob("payment*.key") if b"PRIVATE KEY" in path.read_bytes()]
         key = next((key for key in keys if code == 200 and key.public_key().public_bytes_raw().hex() == network["members"][member].get("payment_key")), None)
         if key is None:
             return
@@ -337,7 +339,7 @@ class Recorder:
         batch = base64.b64encode(header + b"".join(operations) + key.sign(b"lindqvist/batch\0" + bytes.fromhex(network["genesis_hash"]) + digest)).decode()
         for _ in range(random.randint(1, 3)):
             time.sleep(random.choice([0] * 8 + [2, 12]))
-            node = self.choose_any_node()
+            node = self.choose_any_node() if random.random() < 0.5 else self.choose_own_node(member)
             response = self.send_request("submit", node, "/v1/batches" + random.choice(WAIT_QUERIES), {"batch": batch}, resource="transfers", mode="batch", member=member, items=items, reference=network["reference"])[1]
             self.acknowledged_keys.update([(node, member, item["id"], result["status"] in TERMINAL_STATUSES)
                                            for item, result in zip(items, list_results(response, len(items))) if isinstance(result.get("status"), str)])
@@ -447,11 +449,14 @@ class Recorder:
                     time.sleep(0.2)
 
     def activate_next_version(self):
-        time.sleep(self.cluster.options.duration * (0.3 if self.cluster.options.version != "upgrade" else 0.1))
-        for node in random.sample(range(self.cluster.node_count), self.cluster.node_count) * (self.cluster.options.version == "upgrade"):
+        time.sleep(self.cluster.options.duration * (0.3 if not self.cluster.options.version.startswith("upgrade") else 0.1))
+        for index, node in enumerate(random.sample(range(self.cluster.node_count), self.cluster.node_count) * self.cluster.options.version.startswith("upgrade")):
             self.cluster.upgrade_node(node)
+            time.sleep(self.cluster.options.mixed_duration * (index == self.cluster.node_count // 2))
         version = self.cluster.options.genesis_version + 1
+        self.cluster.is_activating = True
         self.is_version_4 |= bool(self.enact_change(["--protocol-version", version], lambda network: network["protocol_version"] == version))
+        self.cluster.is_activating = False
 
     def suspend_and_reinstate(self):
         """A member with an isolated node has operations that stay pending until after its reinstatement."""
@@ -470,6 +475,25 @@ class Recorder:
         wait_until(lambda: self.cluster.find_isolated_member() == member, self.cluster.options.duration * 0.2)
         if self.enact_change(["--remove", format_member(member)], lambda network: network["members"][member]["state"] == "removed"):
             self.removed_nodes = self.cluster.list_nodes(member)
+
+    def retire_secondary(self, member):
+        """Remove or replace the last secondary of member, preferably while it is isolated."""
+        cluster, node = self.cluster, self.cluster.list_nodes(member)[-1]
+        number, directory = len(cluster.list_nodes(member)) - 1, cluster.directory / f"replacement-{member}"
+        time.sleep(cluster.options.duration * 0.15)
+        wait_until(lambda: cluster.find_isolated_node() == node, cluster.options.duration * 0.25)
+        time.sleep(2)
+        arguments = ["remove-secondary", number]
+        if random.random() < 0.5:
+            directory.mkdir()
+            cluster.run_command("keygen", "secondary", "--member", format_member(member), "--number", number, "--address", f"127.0.0.1:{21900 + member}", "--directory", directory, "--genesis", "../genesis.json")
+            arguments = ["update", "--force", "--keys", directory / "secondary.json"]
+        cluster.add_record("retirement", node=node)
+        if wait_until(lambda: (result := self.run_governance_command(member, *arguments))[0] == 0 or "no effect" in result[1], 30):
+            self.removed_nodes = self.removed_nodes + [node]
+            self.retired_nodes.append(node)
+            time.sleep(15)
+            self.avoided_nodes.append(node)
 
     def change_roles(self):
         """A subscriber becomes a signer and a producer, and then a subscriber again."""
@@ -502,6 +526,8 @@ class Recorder:
         while self.is_loading:
             try:
                 function(*arguments)
+            except OSError:  # A node's volume is unmounted.
+                pass
             except Exception:
                 self.cluster.add_record("recorder-error", text=traceback.format_exc())
             time.sleep(random.uniform(0, 2 * interval_s))
@@ -516,7 +542,7 @@ class Recorder:
 
     def is_quiescent(self):
         statuses = [self.cluster.devnet.get_status(node) for node in range(self.cluster.node_count) if node not in self.removed_nodes]
-        pending = [self.cluster.devnet.send_request(node, f"/v1/transfers?status=pending&limit=1&type={kind}")[1] for node in range(self.cluster.node_count) for kind in ("transfer", "exchange", "return")]
+        pending = [self.cluster.devnet.send_request(node, f"/v1/transfers?status=pending&limit=1&type={kind}")[1] for node in range(self.cluster.node_count) if node not in self.retired_nodes for kind in ("transfer", "exchange", "return")]
         reserved = [self.cluster.devnet.send_request(node, "/v1/reservations?limit=1")[1] for node in range(self.cluster.member_count)]
         return (all(status.get("state") == "ready" and not status["history"].get("member_gaps") for status in statuses)
                 and not any(page.get("transfers") for page in pending) and not any(page.get("reservations") for page in reserved))
@@ -526,6 +552,10 @@ class Recorder:
         self.send_request("status", node, "/v1/status")
         keys = {(owner, operation_id) for key_node, owner, operation_id, is_terminal in self.acknowledged_keys.copy()
                 if key_node == node and not is_terminal and (node, owner, operation_id, True) not in self.acknowledged_keys}
+        if node in self.retired_nodes:
+            for owner, operation_id in keys:
+                self.send_request("handoff", owner, f"/v1/transfers/{format_member(owner)}/{operation_id}", member=owner, id=operation_id, retired_node=node)
+            return
         eventful_keys = [key for key in self.eventful_keys if key[0] == member]
         for key in {key for key in keys if key[0] != member} | set(random.sample(sorted(keys), min(len(keys), 800))) | set(random.sample(eventful_keys, min(len(eventful_keys), 400))):
             self.look_up(node, *key)
@@ -548,12 +578,14 @@ class Recorder:
                    + [(self.send_signed_batch, 0.3), (self.sign_old_transfer, 0.03)] * (6 if load_pem_private_key else 0) + [(self.send_dated_payment, 0.5), (self.send_equal_payments, 0.5), (self.pass_barrier, 0.3), (self.pass_barrier, 0.3)]
                    + [(function, 0.5, member) for function in (self.send_ordered_rows, self.use_token) for member in cluster.members_by_load[:3]]
                    + [(self.suspend_and_reinstate, 0)] * bool(self.suspended_members) + [(self.change_roles, 0)] * ("roles" in cluster.options.governance))
+        workers += [(use_approvals, 0.2, self, member) for member in cluster.members_by_load[:3]] * (cluster.options.genesis_version >= 4)
         self.set_gate_policies()
         threads = [threading.Thread(target=self.run_worker, args=worker, daemon=True) for worker in workers]
         consumers = ([(cluster.get_member(node), [node]) for node in range(cluster.node_count)] + [(member, cluster.list_nodes(member), "latest", True) for member in cluster.members_by_load[:3]]
                      + [(1, list(range(cluster.node_count)))])
         streams = [threading.Thread(target=self.consume_events, args=consumer, daemon=True) for consumer in consumers]
-        tasks = [(self.activate_next_version,)] * (cluster.options.version in ("activate", "activate-5", "upgrade")) + [(self.change_keys, member) for member in cluster.members_by_load[:3]]
+        tasks = [(self.activate_next_version,)] * (cluster.options.version in ("activate", "activate-5", "upgrade", "upgrade-5")) + [(self.change_keys, member) for member in cluster.members_by_load[:3]]
+        tasks += [(self.retire_secondary, member) for member in (0, 1)] * ("retire" in cluster.options.governance)
         tasks += [(self.remove_member,)] * ("remove" in cluster.options.governance)
         threads += [threading.Thread(target=task[0], args=task[1:], daemon=True) for task in tasks]
         for thread in threads + streams:
@@ -563,7 +595,7 @@ class Recorder:
         for thread in threads:
             thread.join()
         cluster.add_record("quiescence", is_reached=wait_until(self.is_quiescent, 90))
-        time.sleep(3)
+        time.sleep(3 + 20 * bool(self.retired_nodes))
         cluster.restart_crashed_nodes()
         cluster.add_record("final-phase")
         with ThreadPoolExecutor(4) as pool:

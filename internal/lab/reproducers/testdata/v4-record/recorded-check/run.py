@@ -12,11 +12,12 @@ import tempfile
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from cluster import TIMINGS, Cluster, require  # noqa: E402
+from cluster import TIMINGS, require  # noqa: E402
+from machines import MachineCluster as Cluster  # noqa: E402
 from recorder import Recorder  # noqa: E402
 
 DEFAULT_FAULTS = "kill,kill,terminate,pause,pause,power-loss,wipe,rollback,restore,partition"
-GENESIS_VERSIONS = {"3": 3, "4": 4, "5": 5, "activate": 3, "activate-5": 4, "upgrade": 3}
+GENESIS_VERSIONS = {"3": 3, "4": 4, "5": 5, "activate": 3, "activate-5": 4, "upgrade": 3, "upgrade-5": 4}
 
 
 def split_names(text):
@@ -41,6 +42,11 @@ def parse_options():
     parser.add_argument("--clients", type=int, default=3, help="scales the number of client threads")
     parser.add_argument("--bulk-size", type=int, default=40)
     parser.add_argument("--ordered-size", type=int, default=200, help="rows of the largest request whose rows depend on each other")
+    parser.add_argument("--packets", help='real packets under this rule of the forwarder, such as {"delay_ms": 60, "loss_ratio": 0.03}')
+    parser.add_argument("--volumes", action="store_true", help="each node has a loop device, and kill discards its unsynced writes")
+    parser.add_argument("--mixed-duration", type=int, default=0, help="seconds for which an upgrade stops after half of the nodes")
+    parser.add_argument("--keyless", action="store_true", help="the last secondaries of members 0 and 1 have no payment key")
+    parser.add_argument("--agents", action="store_true", help="the busiest members' nodes sign through ssh-agent; enables the faults agent-pause and agent-kill")
     parser.add_argument("--control", action="store_true", help="inject no faults")
     parser.add_argument("--record", type=Path, help="check this record file if it exists, and otherwise write it")
     parser.add_argument("--log-directory", type=Path, help="keep the nodes' logs here")
