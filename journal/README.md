@@ -269,6 +269,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Leads after that audit](reviews/leads-after-the-same-mistake-audit.md): what held, and the untried leads.
 - [Review of the last edits of tests](reviews/edits-before-the-last-release.md): no assertion was lost, and three edits cover less.
 - [Leads before release 0.5.0](reviews/leads-before-release-0-5-0.md): what held, and the untried leads.
+- [The promises of release 0.5.0](reviews/promise-check-of-release-0-5-0.md): no violation was traced to the product; `check-promises` lacked a rule of version 5. *Written for release 0.5.0.*
 
 ## Bugs
 
