@@ -3,7 +3,7 @@
 An independent tester (a model) who wrote none of the product recorded clients while nodes failed, and compared each record with [the guarantees](../../docs/guarantees.md).
 It follows [the check of release 0.4.0](promise-check-of-release-0-4-0.md).
 
-No run lost a confirmed transfer, and no violation was traced to the product. But **`check-promises` failed in its first four runs**, and the recorded check failed in four of its runs. [Each cause](#the-failed-runs) lies in a checker or in a lack of CPU time.
+No run lost a confirmed transfer, and no violation was traced to the product. But **`check-promises` failed in its first four runs**, and the recorded check failed in five of its runs. [Each cause](#the-failed-runs) lies in a checker or in a lack of CPU time.
 
 Up to three runs shared one machine of 32 cores with other work, at a load average of 15 to 350. So they show correctness, and say little about speed. Each ran once.
 
@@ -36,7 +36,7 @@ Every command is `run.py --plant` of [the recorded check](../../internal/lab/rep
 |---|---|---|---|---|---|
 | *PACKETS* `--version 5 --seed 203 --volumes --fault-interval 4 --faults kill,kill,pause,power-loss,wipe,restore,partition,lie --governance keys` | c7ab1dda | 12 | 31,681 | None | 48 of 48 |
 | *PACKETS* `--version upgrade-5 --seed 204 --timing short --duration 150 --faults kill,pause,wipe,restore,state-loss,partition --governance keys` | f4667588 | 12 | 38,104 | None | 48 of 48 |
-| `--version 5 --members 9` *ALL* | f4667588 | 11 | 38,623 | None | 48 of 49 |
+| `--version 5 --members 9` *ALL* | f4667588 | 11 | 38,623 | None | [**48 of 49**](#undetected-planted-violations) |
 | Original, no flags | d81cbf92 | 10 | 33,098 | [**One**](#a-repeat-with-an-earlier-settle_by) | 48 of 48 |
 | Original, `--version upgrade` | 9a250c65 | 10 | 31,657 | None | [**45 of 48**](#undetected-planted-violations) |
 | Original, `--timing short` | f4667588 | 10 | 32,302 | None | [**47 of 48**](#undetected-planted-violations) |
@@ -104,6 +104,7 @@ These make `run.py` exit with 2, and say nothing against the product.
 | `--version upgrade`, both times | Two on revoked tokens | On version 3 and just after it, upgraded nodes responded to most revocations with 503, as the known issue `version-3-payment-survives-fence` states. The rules need one that succeeded. |
 | The same | `dated-id-does-not-execute-early` | The rule exempts entries that expire within an hour of the activation. |
 | `--timing short` | `changed-position-is-reversed-first` | The altered tentative event was in a stream that ended before any final event. |
+| `--version 5` | `response-has-content-of-request` | The altered amount was in the response to a cancellation, whose request has no content to compare. |
 
 So the upgrade from 0.3.0 was not checked against the first three rules.
 
