@@ -9,7 +9,7 @@ Up to three runs shared one machine of 32 cores with other work, at a load avera
 
 ## Runs on the final code
 
-The commits from c7ab1dda to f4667588 differ only in tests and documents. Node counts include secondary nodes.
+The commits from c7ab1dda to f4667588 differ only in tests and documents, and 3a38b545 also in the checker. Node counts include secondary nodes.
 
 ### `lindqvist-lab`
 
@@ -20,6 +20,7 @@ Every command also had `--packets --accounts 10000`.
 | `bench --scenario partition-split --nodes 10 --rate 500` | c7ab1dda | 10 | 340,329 | No violation. After the split of 10 minutes, finality resumed in 3.0 s (limit 5, goal 2), and all nodes had caught up in 9.5 s. Peak memory was 188 MiB. |
 | `check-promises --scenario mixed-faults --rate 1000` | d81cbf92 | 10 | 471,245 | **Failed:** two [acceptances after a cutoff](#acceptances-after-a-cutoff). This size has no liar. |
 | `check-promises --scenario mixed-faults --nodes 16 --signers 10 --rate 100` | f4667588 | 19 | 262,597 | **Failed:** two [acceptances after a cutoff](#acceptances-after-a-cutoff) |
+| The same, with the corrected checker | 3a38b545 | 19 | 261,674 | No violation. No acceptance got `DS02`, so only its unit test exercises the correction. |
 | `check-promises --scenario mixed-faults-activation-5 --nodes 65 --signers 10 --producers 10 --rate 50 --slot 400ms --duration 240s` | f4667588 | 68 | 361,230 | **Failed:** three [acceptances after a cutoff](#acceptances-after-a-cutoff). Version 5 began 4.4 s after its proposal. |
 
 In the three failed runs, those acceptances violated `no-double-spend` and `decisions`. Every other verdict held, except that `revoked-key` applies only to version 3.
