@@ -270,6 +270,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - [Review of the last edits of tests](reviews/edits-before-the-last-release.md): no assertion was lost, and three edits cover less.
 - [Leads before release 0.5.0](reviews/leads-before-release-0-5-0.md): what held, and the untried leads.
 - [The promises of release 0.5.0](reviews/promise-check-of-release-0-5-0.md): no violation was traced to the product; `check-promises` lacked a rule of version 5. *Written for release 0.5.0.*
+- [The testers' reproducers on release 0.5.0](reviews/reproducers-on-release-0-5-0.md): 297 of 301 pass, three show known issues, and one needs its adapted copy.
 
 ## Bugs
 
