@@ -117,14 +117,17 @@ func (c *testCluster) dialMember(ctx context.Context, _ protocol.MemberIndex, ad
 	if err != nil {
 		return nil, err
 	}
-	return &partitionableConn{Conn: conn, cluster: c}, nil
+	return &partitionableConn{Conn: conn, cluster: c, closed: make(chan struct{})}, nil
 }
 
 // partitionableConn never recovers from a partition, like a connection in TCP's longest backoff.
+// No FIN or RST crosses the partition either, so each side needs its own timeout.
 type partitionableConn struct {
 	net.Conn
-	cluster  *testCluster
-	isBroken atomic.Bool
+	cluster   *testCluster
+	isBroken  atomic.Bool
+	closed    chan struct{}
+	closeOnce sync.Once
 }
 
 func (c *partitionableConn) checkBroken() bool {
@@ -136,10 +139,25 @@ func (c *partitionableConn) checkBroken() bool {
 
 func (c *partitionableConn) Read(buffer []byte) (int, error) {
 	for {
-		if sizeBytes, err := c.Conn.Read(buffer); err != nil || !c.checkBroken() {
+		sizeBytes, err := c.Conn.Read(buffer)
+		if !c.checkBroken() {
 			return sizeBytes, err
 		}
+		if err != nil {
+			<-c.closed
+			return 0, net.ErrClosed
+		}
 	}
+}
+
+// Close ends a pending Read, but keeps the socket of a broken connection open until the test ends.
+func (c *partitionableConn) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	if !c.checkBroken() {
+		return c.Conn.Close()
+	}
+	context.AfterFunc(c.cluster.t.Context(), func() { c.Conn.Close() })
+	return c.SetReadDeadline(time.Now())
 }
 
 func (c *partitionableConn) Write(data []byte) (int, error) {
