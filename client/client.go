@@ -372,7 +372,7 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 	if request.protobuf != nil {
 		httpRequest.Header.Set("Accept", protobuf.MediaType+", */*")
 	}
-	response, err := c.selectHTTPClient(request).Do(httpRequest)
+	response, err := request.sendRecordingRepeats(c.selectHTTPClient(request), httpRequest)
 	if err != nil {
 		c.recordTransportError(request, err)
 		if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {

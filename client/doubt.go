@@ -2,7 +2,10 @@ package client
 
 import (
 	"errors"
+	"io"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 )
 
 // mayHaveStored reports whether the node may have stored a submission that failed with err.
@@ -21,6 +24,28 @@ func (r request) recordFailure(err error) {
 	if r.isInDoubt != nil && mayHaveStored(err) {
 		*r.isInDoubt = true
 	}
+}
+
+// sendRecordingRepeats sends httpRequest for r. net/http repeats a request by itself after some resets of an HTTP/2 stream,
+// which a proxy also sends for a request that it has forwarded. Such a repeat counts as a failed attempt without a response.
+func (r request) sendRecordingRepeats(httpClient *http.Client, httpRequest *http.Request) (*http.Response, error) {
+	if r.isInDoubt == nil {
+		return httpClient.Do(httpRequest)
+	}
+	var isSent, isRepeated atomic.Bool
+	getBody := httpRequest.GetBody
+	httpRequest = httpRequest.WithContext(httptrace.WithClientTrace(httpRequest.Context(), &httptrace.ClientTrace{
+		WroteHeaders: func() { isSent.Store(true) },
+	}))
+	httpRequest.GetBody = func() (io.ReadCloser, error) {
+		isRepeated.Store(isSent.Load())
+		return getBody()
+	}
+	response, err := httpClient.Do(httpRequest)
+	if isRepeated.Load() {
+		*r.isInDoubt = true
+	}
+	return response, err
 }
 
 // qualifyRefusal returns err, with IsInDoubt if it is a Problem and an attempt at r may have been stored.
