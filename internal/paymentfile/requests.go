@@ -46,7 +46,7 @@ func (p *Plan) planPayment(index int) {
 	result.IsRepeat = true
 	result.setOperation(last)
 	if isRetryRequested {
-		result.appendDetail("this message has retried it, so a further retry needs a new MsgId, and after a cancellation a later CreDtTm")
+		result.appendDetail("this message has retried it, or may have before a cancellation; a further retry needs a new MsgId, and after a cancellation a later CreDtTm with a UTC offset")
 	}
 }
 
@@ -62,6 +62,9 @@ func (p *Plan) isRetriedByMessage(index int) bool {
 	})
 }
 
+// easternmostZone gives a time without a UTC offset the earliest instant that it can mean.
+var easternmostZone = time.FixedZone("", 14*60*60)
+
 // mayHaveSentRetry reports whether the message of memo can have sent a retry of first that another node held when
 // cancellation, which therefore has no content, consumed its ID.
 func mayHaveSentRetry(memo string, first, cancellation *client.Operation) bool {
@@ -70,7 +73,7 @@ func mayHaveSentRetry(memo string, first, cancellation *client.Operation) bool {
 		return true
 	}
 	for _, zoneLayout := range []string{"Z07:00", ""} {
-		if createdAt, err := parseTime(dateTimeLayout+zoneLayout, payment.GroupHeader.GetValue("CreDtTm"), time.UTC); err == nil {
+		if createdAt, err := parseTime(dateTimeLayout+zoneLayout, payment.GroupHeader.GetValue("CreDtTm"), easternmostZone); err == nil {
 			return createdAt.Before(cancellation.Time.Truncate(time.Second))
 		}
 	}

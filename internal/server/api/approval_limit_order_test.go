@@ -35,3 +35,16 @@ func TestRowAtTheApprovalLimitStillPostponesNoLaterRow(t *testing.T) {
 	require.False(t, isLaterRowSent(client.CodeApprovalRequired))
 	testtier.RequireKnownIssue(t, "approval-limit-reorders-file", isLaterRowSent(client.CodeLimitExceeded))
 }
+
+func TestRowBeyondANodesShareStillPostponesNoLaterRow(t *testing.T) {
+	t.Parallel()
+	ledger := apitest.NewLedgerWithSecondary(t)
+	node := ledger.Nodes[0]
+	head := node.GetStore().GetHead()
+	request := client.TokenRequest{Name: "files", Scopes: []client.Scope{client.ScopeSubmit}, Limits: []client.TokenLimit{{Currency: "USD", Daily: "1500000"}}}
+	token := must(node.Tokens.CreateToken(node.Tokens.FindToken(node.Token), request, head.Configuration.Currencies, head.Checkpoint.LedgerSize))
+	// The first row needs the whole balance. It is within the limit, so the member's other node can hold it.
+	results := must(connectWithSecret(node, token.Secret).SubmitTransfers(t.Context(), []client.TransferRequest{newTransfer("1000000"), newTransfer("0.01")}, client.Options{}))
+	require.Equal(t, client.CodeLimitExceeded, results[0].Error.Code)
+	testtier.RequireKnownIssue(t, "limit-at-other-node-reorders-file", results[1].Error == nil)
+}
