@@ -25,6 +25,10 @@ const (
 // ErrInProgress reports that the FileSystem already has an image.
 var ErrInProgress = errors.New("another backup is in progress")
 
+// ErrUncertifiedHead reports a state from a snapshot that no commit has followed. After a loss of every disk, its backup could
+// not show the signers that it is final, and they would resume below it.
+var ErrUncertifiedHead = errors.New("the node has installed a snapshot, and has no certificate for its ledger until it commits a later checkpoint; repeat the backup then")
+
 // Image is the content of a directory at one instant. It opens a file before that is renamed or
 // removed, and copies a page before the page is overwritten.
 type Image struct {

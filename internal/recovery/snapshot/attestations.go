@@ -64,6 +64,19 @@ func (d Directory) readAttestations() []byte {
 	return data
 }
 
+func (d Directory) writeAttestations(offers offersBySigner) error {
+	return durablefile.ReplaceFrame(d.FS, d.getPath(attestationsFileName), encodeSignerOffers(offers))
+}
+
+// addAttestations adds the offers that attest attested.snapshot to the stored ones. They prove a backup that precedes the next collection.
+func (d Directory) addAttestations(attested tally) error {
+	offers := decodeSignerOffers(d.readAttestations())
+	for _, signer := range attested.attestations[attested.snapshot] {
+		offers[signer] = attested.validOffers[signer]
+	}
+	return d.writeAttestations(offers)
+}
+
 // collectAttestationsIfDue stores the offers of the live signers, until a quorum attests the latest snapshot.
 func (s *Service) collectAttestationsIfDue(ctx context.Context) error {
 	snapshots, epoch, state := s.GetSnapshots(), s.Network.GetCurrentEpoch(), &s.attestations
@@ -100,7 +113,7 @@ func (s *Service) collectAttestations(ctx context.Context) error {
 			s.attestedHeight = max(s.attestedHeight, snapshot.Height)
 		}
 	}
-	return durablefile.ReplaceFrame(s.Directory.FS, s.Directory.getPath(attestationsFileName), encodeSignerOffers(offers))
+	return s.Directory.writeAttestations(offers)
 }
 
 // selectQuorumSnapshot returns attested with the highest snapshot above minHeight that it can download, and that a quorum

@@ -31,6 +31,9 @@ const (
 	replayDirectoryName = "replay"
 )
 
+// IsInstallFileName reports whether name, in a Directory, is the file that makes the next start install a snapshot.
+func IsInstallFileName(name string) bool { return name == installFileName }
+
 // errDamagedChunk is an ErrCorrupt that does not concern the node's own state.
 var errDamagedChunk = fmt.Errorf("%w in a snapshot", durablefile.ErrCorrupt)
 

@@ -61,6 +61,7 @@ type tally struct {
 	snapshot     Descriptor
 	attesters    []protocol.MemberIndex
 	attestations map[Descriptor][]protocol.MemberIndex // The attesters of every offered snapshot.
+	validOffers  offersBySigner
 	// Of validCount offers, prunedCount lack the history after the node's head.
 	validCount, prunedCount int
 	threshold               int // The lowest count that includes an honest signer.
@@ -70,13 +71,14 @@ type tally struct {
 func (c *epochChain) countOffers(offers map[protocol.MemberIndex]*Offer, headHeight uint64) tally {
 	epoch := c.network.GetCurrentEpoch()
 	attesters := map[Descriptor][]protocol.MemberIndex{}
-	result := tally{threshold: len(epoch.Signers)/3 + 1, attestations: attesters}
+	result := tally{threshold: len(epoch.Signers)/3 + 1, attestations: attesters, validOffers: offersBySigner{}}
 	for signer, offer := range offers {
 		checks := protocol.SignatureChecks{Network: c.network}
 		checks.Add(epoch.GetMemberKeys(signer).Consensus, protocol.DomainSnapshot, offer.appendContent(nil), offer.Signature)
 		if offer.Epoch > epoch.Number || !epoch.IsSigner(signer) || checks.Verify() != nil {
 			continue
 		}
+		result.validOffers[signer] = offer
 		if result.validCount++; offer.BaseHeight > headHeight {
 			result.prunedCount++
 		}

@@ -33,9 +33,12 @@ type download struct {
 	isExcluded [protocol.MaxMemberCount]atomic.Bool
 }
 
-// downloadSnapshot stores the snapshot of attested, and then the file that makes the next start install it.
+// downloadSnapshot stores the snapshot of attested with its attestations, and then the file that makes the next start install it.
 func (s *Service) downloadSnapshot(ctx context.Context, attested tally) error {
 	if err := s.downloadChunks(ctx, attested); err != nil {
+		return err
+	}
+	if err := s.Directory.addAttestations(attested); err != nil {
 		return err
 	}
 	descriptor := attested.snapshot

@@ -6,8 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 )
 
 // No blocks lead to the backup of such a node, so only the stored offers prove it after a loss of every disk.
@@ -29,15 +27,22 @@ func TestSubscriberThatStartedFromASnapshotStoresOffersWithoutARetentionPeriod(t
 	}
 }
 
-// Signers that are restored from older backups learn of a later state only from a certificate or from stored offers.
-func TestInstalledSnapshotStillLacksAProofUntilTheNextCommit(t *testing.T) {
+// The node collects no offers while its head is old, so those of the download must prove a backup from its catch-up.
+func TestOffersOfTheDownloadProveABackupFromTheCatchUp(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t)
-	cluster.startSigners(22)
+	signers := cluster.startSigners(22)
 	subscriber := cluster.startNode(testJoiner, vfs.NewMem())
 	requireDownload(t, subscriber)
 	subscriber = cluster.restartNode(subscriber)
-	head := subscriber.State.GetHead()
-	require.NotZero(t, head.Checkpoint.LedgerSize)
-	testtier.RequireKnownIssue(t, "installed-snapshot-backup-is-forked", head.Certificate == nil && len(subscriber.Directory.readAttestations()) == 0)
+	installedHeight := subscriber.State.GetHead().Height
+	cluster.commitUpTo(subscriber, int(installedHeight)+1)
+	for member, signer := range signers {
+		signer.stop()
+		signers[member] = cluster.startNode(signer.Self, vfs.NewMem())
+		cluster.commitUpTo(signers[member], 2)
+		signers[member].join.isJoining = false
+	}
+	require.Equal(t, ErrRestart, signers[0].joinAfterTimeout(t, 30))
+	require.Equal(t, installedHeight, cluster.restartNode(signers[0]).State.GetHead().Height)
 }

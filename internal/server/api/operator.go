@@ -49,6 +49,8 @@ func (s *server) downloadBackup(writer http.ResponseWriter, _ *http.Request) err
 	image, err := s.CaptureImage()
 	if errors.Is(err, backup.ErrInProgress) {
 		return newRefusal(http.StatusTooManyRequests, client.CodeOverloaded, "%v", err)
+	} else if errors.Is(err, backup.ErrUncertifiedHead) {
+		return newRefusal(http.StatusServiceUnavailable, client.CodeSyncing, "%v", err)
 	} else if errors.Is(err, archive.ErrUnreadable) {
 		s.Logger.Error("backup failed", "error", err)
 		return newRefusal(http.StatusInternalServerError, client.CodeInternalError, "%v", err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/archive"
 	"github.com/lindqvist-cooperative/ledger/internal/recovery/backup"
+	"github.com/lindqvist-cooperative/ledger/internal/recovery/snapshot"
 	"github.com/lindqvist-cooperative/ledger/internal/server/outboxservice"
 	"github.com/lindqvist-cooperative/ledger/internal/storage/durablefile"
 )
@@ -31,11 +32,12 @@ const (
 // operator's secret. An old vote log would let a signer contradict its later votes; without one it recovers first.
 var backedUpNames = []string{identityFileName, blocksDirectoryName, stateDirectoryName, outboxDirectoryName, snapshotDirectoryName}
 
-// isExcludedFromBackup reports whether a path in a data directory, with slashes, is outside backedUpNames, or is part of
-// an unfinished merge, which a restore could not verify.
+// isExcludedFromBackup reports whether a path in a data directory, with slashes, is outside backedUpNames, is part of
+// an unfinished merge, which a restore could not verify, or would make the restored node install a snapshot and so lose its certificate.
 func isExcludedFromBackup(name string) bool {
-	entryName, _, _ := strings.Cut(name, "/")
-	return !slices.Contains(backedUpNames, entryName) || durablefile.IsResumableFileName(name)
+	entryName, innerName, _ := strings.Cut(name, "/")
+	return !slices.Contains(backedUpNames, entryName) || durablefile.IsResumableFileName(name) ||
+		(entryName == snapshotDirectoryName && snapshot.IsInstallFileName(innerName))
 }
 
 // isReservedName reports whether an entry of a data directory holds no data of the node.
@@ -44,6 +46,9 @@ func isReservedName(name string) bool {
 }
 
 func (n *node) captureImage() (*backup.Image, error) {
+	if head := n.state.GetHead(); head.Height > 0 && head.Certificate == nil {
+		return nil, backup.ErrUncertifiedHead
+	}
 	signers, err := n.selectBackupSigners()
 	if err != nil {
 		return nil, err
