@@ -11,6 +11,6 @@ A finalized block that lacks an envelope of the member, and such an entry of the
 
 **Cost.** A node with a gap holds up to 128 MiB of envelopes from its log until the gap closes.
 
-**Left, from the code,** as `restart-drops-restored-memos`. The outbox of an unauthenticated backup is not read. After a start from a snapshot, a further restart before the backfill keeps only the envelopes in the log's last segment of 8 MiB.
+**Later.** An unauthenticated backup and a further restart [lost such memos too](restart-drops-restored-memos.md).
 
 **Tests.** `TestReplayTakesAMemoFromTheRestoredOutbox`, `TestBackfillTakesAMemoFromTheRestoredOutbox`.

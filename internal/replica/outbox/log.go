@@ -217,9 +217,9 @@ func (t *recordTable) moveToLastSegment(pending *record) {
 	t.segmentCounts[pending.firstSegment]++
 }
 
-// GetFirstSegment returns a segment before which the log holds only terminal operations.
+// GetFirstSegment returns a segment before which the log holds only terminal operations, and no envelope that it must keep.
 func (m *Machine) GetFirstSegment() uint32 {
-	firstSegment := m.table.lastSegment
+	firstSegment := m.getFirstEnvelopeSegment()
 	for segment := range m.table.segmentCounts {
 		firstSegment = min(firstSegment, segment)
 	}

@@ -24,7 +24,7 @@ const (
 	restoreMarkerFileName = "restore-incomplete"
 	// lostAndFoundName is at the root of a mounted file system.
 	lostAndFoundName = "lost+found"
-	// UnconfirmedDirectoryName receives the outbox of a backup that is not authenticated. No node reads it.
+	// UnconfirmedDirectoryName receives the outbox of a backup that is not authenticated. A node reads only the envelopes of its memos.
 	UnconfirmedDirectoryName = "unconfirmed"
 )
 

@@ -269,7 +269,7 @@ func (n *node) openAPI(isInitialized bool) (func(context.Context) error, error) 
 		},
 		Directory: n.getPath(outboxDirectoryName), FS: n.fileSystem, IsInitialized: isInitialized, Store: n.state, Send: n.sendOutboxEnvelope, ListOtherNodes: n.listTokenPeers, Logger: n.Logger,
 		BeforeWrite: func() { n.apiHandler.Load().SyncLog() }, ExternalSigners: n.Keys.ExternalPayment,
-		OfferCopyDirectory: n.getOfferCopyDirectory(), OfferCopyFS: vfs.Default,
+		OfferCopyDirectory: n.getOfferCopyDirectory(), OfferCopyFS: vfs.Default, UnauthenticatedDirectory: n.getPath(UnconfirmedDirectoryName),
 	}); err != nil {
 		return nil, err
 	}

@@ -69,6 +69,8 @@ type Config struct {
 	Directory string
 	FS        vfs.FS
 	Store     Store
+	// UnauthenticatedDirectory, unless empty, may hold an UnauthenticatedOutbox in FS. The service reads only its envelopes.
+	UnauthenticatedDirectory string
 	// OfferCopyDirectory, unless empty, is in OfferCopyFS and on another volume than Directory. The first offer creates it.
 	OfferCopyDirectory string
 	OfferCopyFS        vfs.FS
@@ -176,6 +178,7 @@ func Open(config Config) (*Service, error) {
 	if err := errors.Join(s.restoreAnnouncements(), s.recoverOffers()); err != nil {
 		return nil, errors.Join(err, s.closeFiles())
 	}
+	s.addUnauthenticatedEnvelopes()
 	if count := s.machine.CountPending(); count > 0 {
 		config.Logger.Info("resending the outbox", "operation_count", count)
 	}

@@ -99,34 +99,45 @@ func (u UnauthenticatedOutbox) isMarked(resolution *ledger.IDResolution, operati
 	return resolution.Marker.Operation != nil && operation.ExpiresAtMs < u.Network.GetSlotTimeMs(resolution.Marker.Slot)
 }
 
-// ListUnresolvedOperations returns the last logged attempt of each ID, unless the ledger shows its outcome.
-func (u UnauthenticatedOutbox) ListUnresolvedOperations() (unresolved []*protocol.Operation, _ error) {
+// scanOperations passes each logged attempt to visit, in order. It uses only FS and Directory.
+func (u UnauthenticatedOutbox) scanOperations(visit func(*protocol.Operation) error) error {
 	if !u.hasEntry(logDirectoryName) {
-		return nil, nil
+		return nil
 	}
 	log, err := recordlog.Open(u.FS, u.FS.PathJoin(u.Directory, logDirectoryName), recordlog.Options{SegmentSizeBytes: segmentSizeBytes})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	indexes := map[protocol.OperationKey]int{}
 	err = log.Scan(recordlog.Location{}, func(_ recordlog.Location, payload []byte) error {
 		operations, err := outbox.DecodeLoggedOperations(payload)
 		for _, operation := range operations {
-			isResolved, err := u.isResolved(operation)
-			if err != nil {
+			if err := visit(operation); err != nil {
 				return err
-			}
-			if index, isListed := indexes[operation.GetKey()]; isListed && isResolved {
-				unresolved[index] = nil // The ledger shows only the outcome of the last attempt.
-			} else if isListed {
-				unresolved[index] = operation
-			} else if !isResolved {
-				indexes[operation.GetKey()], unresolved = len(unresolved), append(unresolved, operation)
 			}
 		}
 		return err
 	})
-	return slices.DeleteFunc(unresolved, func(operation *protocol.Operation) bool { return operation == nil }), errors.Join(err, log.Close())
+	return errors.Join(err, log.Close())
+}
+
+// ListUnresolvedOperations returns the last logged attempt of each ID, unless the ledger shows its outcome.
+func (u UnauthenticatedOutbox) ListUnresolvedOperations() (unresolved []*protocol.Operation, _ error) {
+	indexes := map[protocol.OperationKey]int{}
+	err := u.scanOperations(func(operation *protocol.Operation) error {
+		isResolved, err := u.isResolved(operation)
+		if err != nil {
+			return err
+		}
+		if index, isListed := indexes[operation.GetKey()]; isListed && isResolved {
+			unresolved[index] = nil // The ledger shows only the outcome of the last attempt.
+		} else if isListed {
+			unresolved[index] = operation
+		} else if !isResolved {
+			indexes[operation.GetKey()], unresolved = len(unresolved), append(unresolved, operation)
+		}
+		return nil
+	})
+	return slices.DeleteFunc(unresolved, func(operation *protocol.Operation) bool { return operation == nil }), err
 }
 
 func (u UnauthenticatedOutbox) isResolved(operation *protocol.Operation) (bool, error) {

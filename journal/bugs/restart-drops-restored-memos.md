@@ -1,0 +1,20 @@
+# A further restart, or an unauthenticated backup, lost a memo that only a restored outbox had
+
+Found by a developer (a model), reading the fix of [memo-in-restored-outbox-is-lost](memo-in-restored-outbox-is-lost.md). It has no reproducer; tests with whole nodes showed both cases.
+
+**Symptom.** After a loss of every disk, the debtor's entry had no memo although its backup's outbox had it.
+
+**Causes.**
+
+- A snapshot's installation ends the restored attempts, so the next commit deleted their log segments. Their envelopes were then only in memory, and a restart before the backfill dropped them.
+- `restore` moves the outbox of an unauthenticated backup to `unconfirmed/`, which nothing read.
+
+**Fix.** A node that starts with a gap keeps its log from the first envelope whose entry it lacks, until the gap has closed. At each start it also reads the envelopes in `unconfirmed/`, and nothing else there.
+An envelope is used only if it matches the hash in a final entry, so an altered one has no effect. A read error there is a warning. No message or file changed.
+
+**Cost.** A node with a gap keeps up to 16 more segments of its log, which is 128 MiB, and reads them at a start. While `unconfirmed/` exists, each start reads its log, and holds up to 128 MiB of its envelopes until the node is ready without a gap.
+
+**Limit.** A gap may never be filled, so a segment is deleted once 16 later ones follow it. A memo is thus still lost if its node logs 128 MiB of further operations and then restarts, all before the backfill reaches that entry.
+
+**Tests.** `TestBackfillAfterAFurtherRestartTakesAMemoFromTheRestoredOutbox`, `TestReplayTakesAMemoFromTheOutboxOfAnUnauthenticatedBackup`, `TestEnvelopeOfAnEntryInAGapSurvivesRestarts`, `TestLastingGapRetainsABoundedSegmentCount`,
+`TestUnauthenticatedOutboxSuppliesOnlyEnvelopesThatMatch`, `TestUndecodableUnauthenticatedOutboxDoesNotStopTheService`.
