@@ -19,17 +19,31 @@ func (d *directory) listFormerMembers(member *client.Member, bic, clearingID str
 	if member.AdmissionPosition == 0 {
 		return nil
 	}
-	bic = normalizeBIC(bic)
-	candidates := slices.Concat(d.removedByBIC[bic], d.removedByClearingID[clearingID])
-	if len(bic) > institutionBICLength && protocol.IsBIC(bic) {
-		candidates = slices.Concat(candidates, d.byBIC[bic[:institutionBICLength]], d.removedByBIC[bic[:institutionBICLength]])
-	}
-	for _, former := range candidates {
+	for _, former := range d.listFormerCandidates(bic, clearingID) {
 		if former.Index < member.Index && !slices.Contains(names, former.Name) {
 			names = append(names, former.Name)
 		}
 	}
 	return names
+}
+
+// listFormerCandidates returns the members from which an admission can take bic or clearingID: removed ones, and a branch's head office.
+func (d *directory) listFormerCandidates(bic, clearingID string) []*client.Member {
+	bic = normalizeBIC(bic)
+	candidates := slices.Concat(d.removedByBIC[bic], d.removedByClearingID[clearingID])
+	if len(bic) > institutionBICLength && protocol.IsBIC(bic) {
+		candidates = slices.Concat(candidates, d.byBIC[bic[:institutionBICLength]], d.removedByBIC[bic[:institutionBICLength]])
+	}
+	return candidates
+}
+
+// FormerMemberFinder returns the members that a BIC or clearing ID can have named before an admission.
+type FormerMemberFinder func(identifier string) []*client.Member
+
+// NewFormerMemberFinder indexes members.
+func NewFormerMemberFinder(members []client.Member) FormerMemberFinder {
+	d := newDirectory(&client.Network{Members: members})
+	return func(identifier string) []*client.Member { return d.listFormerCandidates(identifier, identifier) }
 }
 
 // precedesAdmission reports whether an entry at position, or one without a position yet, can precede the admission of the member with name.

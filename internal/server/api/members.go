@@ -10,22 +10,27 @@ import (
 
 // memberDirectory indexes the members of epoch by name, BIC and clearing ID.
 type memberDirectory struct {
-	epoch      *protocol.Epoch
-	findMember paymentfile.MemberFinder
+	epoch             *protocol.Epoch
+	findMember        paymentfile.MemberFinder
+	findFormerMembers paymentfile.FormerMemberFinder
 }
 
-// resolveIdentifier returns the name of the one member that has identifier, or identifier if none has.
-func (s *queryService) resolveIdentifier(field, identifier string) (string, error) {
+func (s *queryService) getMemberDirectory() *memberDirectory {
 	epoch, directory := s.Network.GetCurrentEpoch(), s.directory.Load()
 	if directory == nil || directory.epoch != epoch {
 		var members []client.Member
 		for index, member := range epoch.Members {
 			members = append(members, describeMember(index, member))
 		}
-		directory = &memberDirectory{epoch, paymentfile.NewMemberFinder(members)}
+		directory = &memberDirectory{epoch, paymentfile.NewMemberFinder(members), paymentfile.NewFormerMemberFinder(members)}
 		s.directory.Store(directory)
 	}
-	member, err := directory.findMember(field, identifier)
+	return directory
+}
+
+// resolveIdentifier returns the name of the one member that has identifier, or identifier if none has.
+func (s *queryService) resolveIdentifier(field, identifier string) (string, error) {
+	member, err := s.getMemberDirectory().findMember(field, identifier)
 	if err != nil {
 		return "", withReason("RC01", newFieldProblem(http.StatusUnprocessableEntity, field, "%v", err))
 	} else if member == nil {
