@@ -129,6 +129,13 @@ func waitForNode(t *testing.T, url, expected string) {
 	}
 }
 
+// waitForHealthChecks returns after 12 checks by each of the 6 servers that request /readyz of node. A server goes down if
+// only its first check fails, and returns after 10 more. Both transitions close sessions.
+func waitForHealthChecks(t *testing.T, node *mockNode) {
+	t.Helper()
+	require.Eventually(t, func() bool { return node.checkCount.Load() >= 6*12 }, 3*testTimeout, 20*time.Millisecond, "the health checks do not reach /readyz")
+}
+
 func startCleartextNodes(t *testing.T) (primary, secondary *mockNode, url string) {
 	requireHAProxy(t)
 	primary, secondary = newMockNode(t, "primary"), newMockNode(t, "secondary")
@@ -200,7 +207,9 @@ func TestLagMovesNewRequestsAndOnlyAFailureClosesWaitingOnes(t *testing.T) {
 }
 
 func TestRefusedConnectionIsRedispatchedToTheOtherNode(t *testing.T) {
-	primary, _, url := startCleartextNodes(t)
+	primary, secondary, url := startCleartextNodes(t)
+	waitForHealthChecks(t, primary)
+	waitForHealthChecks(t, secondary)
 	primary.Close()
 	for _, method := range []string{http.MethodPost, http.MethodGet} { // Both precede the second failed health check.
 		require.Equal(t, "secondary", fetchText(method, url+"/v1/status"), method)
@@ -246,7 +255,7 @@ func startTLSNodes(t *testing.T, primaryHost, secondaryHost string, primaryHands
 func TestNodeWithASlowHandshakeStaysUp(t *testing.T) {
 	primary, secondary, issuerVariable := startTLSNodes(t, "127.0.0.1", "127.0.0.1", 500*time.Millisecond)
 	url := startProxy(t, "haproxy.cfg", primary, secondary, issuerVariable)
-	require.Eventually(t, func() bool { return primary.checkCount.Load() >= 40 }, 3*testTimeout, 20*time.Millisecond, "the health checks end before the handshake")
+	waitForHealthChecks(t, primary)
 	waitForNode(t, url, "primary")
 	for range 5 {
 		require.Equal(t, "primary", fetchText(http.MethodPost, url+"/v1/transfers"))
