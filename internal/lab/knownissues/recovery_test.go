@@ -64,9 +64,9 @@ func isNewIDRefusedUntilOldHistoryIsFetched(t *testing.T) bool {
 
 // In isCursorOfAbandonedLedgerAccepted, two ledgers of one genesis stand for those before and after the loss.
 func isCursorOfAbandonedLedgerAccepted(t *testing.T) bool {
-	fixture := protocoltest.NewFixture(4, 4, 4)
+	startTime := time.Now() // It is part of the genesis.
 	readFirstEvent := func(firstNumber uint64, cursor string) (client.Event, error) {
-		testLedger := apitest.NewLedgerFrom(t, 1, fixture)
+		testLedger := apitest.NewLedgerAt(t, 1, startTime)
 		testLedger.CommitOperations(protocoltest.NewTransfer(firstNumber, 1, 0, 5, 0), protocoltest.NewTransfer(firstNumber+1, 1, 0, 5, 0))
 		for event, err := range testLedger.Nodes[0].Client.StreamEvents(t.Context(), client.EventQuery{Cursor: cursor}) {
 			return event, err
