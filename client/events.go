@@ -134,11 +134,11 @@ func (s *eventStream) probeSilentNode(ctx context.Context) bool {
 
 func (s *eventStream) recordProgress() { s.failureCount, s.hasRetriedOwnNode = 0, false }
 
-// isOwnNodeBack reports whether a probe has found the own node current since the stream left it.
-func (s *eventStream) isOwnNodeBack() bool {
-	s.client.scheduleProbe(ownNodeProbeInterval)
-	currentAt := s.client.ownNodeCurrentAt.Load()
-	return currentAt != nil && currentAt.After(s.leftOwnNodeAt)
+// isOwnNodeBack reports whether a probe has found the own node current since a stream left it at leftAt.
+func (c *Client) isOwnNodeBack(leftAt time.Time) bool {
+	c.scheduleProbe(ownNodeProbeInterval)
+	currentAt := c.ownNodeCurrentAt.Load()
+	return currentAt != nil && currentAt.After(leftAt)
 }
 
 func isNodeBehindCursor(err error) bool {
@@ -148,7 +148,7 @@ func isNodeBehindCursor(err error) bool {
 
 var (
 	errFailoverEnded     = errors.New("the member's own node is ready again")
-	errFailoverTurnEnded = errors.New("the stream moves to the next failover node")
+	errFailoverTurnEnded = errors.New("the stream moves to the next node")
 )
 
 type operationKey struct{ debtor, id string }
@@ -234,7 +234,7 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 	defer response.Body.Close()
 	if idleTimer.Stop(); verifier != nil {
 		verifier.member = s.client.resolveMemberName(ctx, s.query.Member)
-		s.turn = s.client.startFailoverTurn(ctx, endpointIndex, failoverTurnDuration<<min(s.interruptedTurnCount, 10), cancel)
+		s.turn = s.client.startFailoverTurn(ctx, endpointIndex, s.leftOwnNodeAt, failoverTurnDuration<<min(s.interruptedTurnCount, 10), cancel)
 		defer func() { err = s.finishTurn(ctx, err) }()
 	}
 	body := timedReader{response.Body, idleTimer, monitor}
@@ -258,7 +258,7 @@ func (s *eventStream) readConnection(ctx context.Context, monitor *heartbeatMoni
 		if isContinued, err := s.processMessage(ctx, message, monitor, verifier); !isContinued {
 			return err
 		}
-		if endpointIndex != 0 && s.isOwnNodeBack() {
+		if endpointIndex != 0 && s.client.isOwnNodeBack(s.leftOwnNodeAt) {
 			return errFailoverEnded
 		}
 	}

@@ -22,11 +22,11 @@ type failoverTurn struct {
 	successorIndex int
 }
 
-func (c *Client) startFailoverTurn(ctx context.Context, endpointIndex int, duration time.Duration, cancelConnection context.CancelCauseFunc) *failoverTurn {
+func (c *Client) startFailoverTurn(ctx context.Context, endpointIndex int, leftOwnNodeAt time.Time, duration time.Duration, cancelConnection context.CancelCauseFunc) *failoverTurn {
 	turn := &failoverTurn{remainingDuration: duration, resumedAt: time.Now()}
 	turn.timer = time.AfterFunc(duration, func() {
 		select {
-		case turn.successorIndex = <-c.findResponsiveSuccessor(ctx, endpointIndex):
+		case turn.successorIndex = <-c.findResponsiveSuccessor(ctx, endpointIndex, leftOwnNodeAt):
 			cancelConnection(errFailoverTurnEnded)
 		case <-ctx.Done():
 		}
@@ -59,12 +59,16 @@ func (s *eventStream) finishTurn(ctx context.Context, err error) error {
 	return errFailoverTurnEnded
 }
 
-// findResponsiveSuccessor returns a channel that gets the index of the first failover node after currentIndex
-// that follows the ledger. It probes them until one does or ctx ends.
-func (c *Client) findResponsiveSuccessor(ctx context.Context, currentIndex int) <-chan int {
+// findResponsiveSuccessor returns a channel that gets the index of the own node if that is back, or else of the first
+// failover node after currentIndex that follows the ledger. It probes them until one does or ctx ends.
+func (c *Client) findResponsiveSuccessor(ctx context.Context, currentIndex int, leftOwnNodeAt time.Time) <-chan int {
 	successor, failoverCount := make(chan int, 1), len(c.endpoints)-1
 	go func() {
-		for ticks := time.Tick(ownNodeProbeInterval); failoverCount > 1 && ctx.Err() == nil; <-ticks {
+		for ticks := time.Tick(ownNodeProbeInterval); ctx.Err() == nil; <-ticks {
+			if c.isOwnNodeBack(leftOwnNodeAt) {
+				successor <- 0
+				return
+			}
 			for offset := range failoverCount - 1 {
 				index := (currentIndex+offset)%failoverCount + 1
 				if _, err := c.fetchOnce(ctx, c.endpoints[index], request{path: "/readyz"}, failoverResponseTimeout); isCurrentProbe(err) {

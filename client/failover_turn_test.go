@@ -22,7 +22,7 @@ func TestUnprovenEventDoesNotLengthenLaterTurns(t *testing.T) {
 	node, err := New(Config{Node: endpoint, FailoverNodes: []Endpoint{endpoint}})
 	require.NoError(t, err)
 	verifier := &eventVerifier{client: node, endpoint: endpoint}
-	stream := eventStream{client: node, endpointIndex: 1, verifiers: map[int]*eventVerifier{1: verifier}, turn: node.startFailoverTurn(ctx, 1, time.Hour, cancel)}
+	stream := eventStream{client: node, endpointIndex: 1, verifiers: map[int]*eventVerifier{1: verifier}, turn: node.startFailoverTurn(ctx, 1, time.Time{}, time.Hour, cancel)}
 	_, _, err = verifier.verifyMessage(ctx, EventMessage{Event: &Event{Event: EventCredit, Operation: Operation{Debtor: "member-001", ID: NewID()}}}, "0")
 	require.ErrorIs(t, err, ErrUnverified)
 	require.ErrorIs(t, stream.finishTurn(ctx, err), errFailoverTurnEnded)

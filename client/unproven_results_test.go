@@ -2,15 +2,18 @@ package client_test
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lindqvist-cooperative/ledger/client"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol"
 	"github.com/lindqvist-cooperative/ledger/internal/protocol/protocoltest"
+	"github.com/lindqvist-cooperative/ledger/internal/protocol/testtier"
 	"github.com/lindqvist-cooperative/ledger/internal/server/api/apitest"
 )
 
@@ -105,4 +108,30 @@ func TestEventOfAReservationDoesNotShowItsLaterRefusal(t *testing.T) {
 	require.False(t, expected.SettleBy.IsZero())
 	expected.OmitsUnprovenFields = true
 	require.Equal(t, expected, readFirstEvent(f.ctx, newFailoverClient(t, f.Ledger, nil), query))
+}
+
+func TestFailoverNodeCanStillReplayAReservation(t *testing.T) {
+	f := newFailoverFixture(t)
+	creditor := f.Nodes[1].Client
+	must(creditor.SetAccountPolicy(f.ctx, client.AccountPolicyRequest{ID: uuid.NewString(), Account: "usd", Incoming: "require_acceptance"}, wait))
+	reserved := must(f.Nodes[0].Client.SubmitTransfer(f.ctx, newTransfer(""), client.Options{Wait: true, SkipDecisions: true}))
+	receipt := must(f.Nodes[0].Client.GetReceipt(f.ctx, "member-000", reserved.ID, client.Options{Position: reserved.Position}))
+	must(creditor.AcceptTransfer(f.ctx, client.AcceptanceRequest{ID: uuid.NewString(), OriginalDebtor: "member-000", OriginalID: reserved.ID}, wait))
+	var isReplaying atomic.Bool
+	replayResponse := func(body []byte) http.HandlerFunc {
+		return func(writer http.ResponseWriter, request *http.Request) {
+			if isReplaying.Load() {
+				_, _ = writer.Write(body)
+			} else {
+				f.Nodes[2].Handler.ServeHTTP(writer, request)
+			}
+		}
+	}
+	node := newFailoverClient(t, f.Ledger, map[string]http.HandlerFunc{
+		"/v1/transfers/{debtor}/{id}": replayResponse(must(json.Marshal(reserved))), "/v1/transfers/{debtor}/{id}/receipt": replayResponse(receipt),
+	})
+	require.Equal(t, client.StatusFinal, must(node.GetTransfer(f.ctx, "member-000", reserved.ID, wait)).Status)
+	isReplaying.Store(true)
+	replayed, err := node.GetTransfer(f.ctx, "member-000", reserved.ID, client.Options{})
+	testtier.RequireKnownIssue(t, "failover-node-replays-reservation", err == nil && replayed.Status == client.StatusReserved)
 }
