@@ -72,7 +72,8 @@ func TestSignedBatchesFailOverAndPayOnce(t *testing.T) {
 		panic(http.ErrAbortHandler)
 	})
 	refusingNode := startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
-	failoverClient := must(client.New(client.Config{Node: losingNode, FailoverNodes: []client.Endpoint{refusingNode, ledger.Nodes[2].Endpoint}, MaxAttemptCount: 4}))
+	// The working node gets the last attempt, whose timeout is RequestTimeout. An earlier one has 2 s for all receipts of its batch.
+	failoverClient := must(client.New(client.Config{Node: losingNode, FailoverNodes: []client.Endpoint{refusingNode, ledger.Nodes[2].Endpoint}, MaxAttemptCount: 3}))
 	var results []client.Result
 	for _, batch := range batches {
 		results = append(results, must(failoverClient.SubmitBatch(t.Context(), batch, wait))...)

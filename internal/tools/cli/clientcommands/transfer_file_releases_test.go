@@ -254,7 +254,8 @@ func TestRetryOfAnEarlierReleaseInTransitPaysNoRowTwice(t *testing.T) {
 			expectOutput(t, formatReleasedAttempt(1), "Status: final")
 			hideEntries(t, ledger, position, "/v1/cancellations")
 		}
-		expectOutput(t, newFileCommand(t, payrollHeader+"payroll,member-001,usd,1,USD,\n")+" --retry-rejected", "final")
+		// The timeout includes a second plan, which looks up all row IDs. With the race detector, that takes over 10 s of CPU time.
+		expectOutput(t, newFileCommand(t, payrollHeader+"payroll,member-001,usd,1,USD,\n")+" --retry-rejected --timeout 5m", "final")
 		if !arrivesFirst {
 			expectError(t, formatReleasedAttempt(1), "DS02")
 		}

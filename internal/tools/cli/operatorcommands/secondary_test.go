@@ -89,6 +89,17 @@ func (n *runningNode) selectInRole(secondaryName string) {
 	n.t.Setenv("LINDQVIST_API_TOKEN", n.endpoint.APIToken)
 }
 
+// waitForEpochOf waits until the node has entered the current epoch of other.
+func (n *runningNode) waitForEpochOf(other *runningNode) {
+	n.t.Helper()
+	expected, err := other.GetGovernance(n.t.Context())
+	devnettest.RequireNoError(n.t, err)
+	devnettest.WaitUntil(n.t, "the epoch of the other node", func() bool {
+		actual, err := n.GetGovernance(n.t.Context())
+		return err == nil && actual.Checkpoint.Epoch >= expected.Checkpoint.Epoch
+	})
+}
+
 // requirePayment sends one transfer to each of nodes, and requires one position and a valid receipt with the memo.
 func requirePayment(t *testing.T, genesis []byte, nodes ...*runningNode) {
 	t.Helper()
@@ -164,7 +175,8 @@ func TestSecondaryNodeIsRegisteredPromotedAndRemoved(t *testing.T) {
 	}
 	requireCommand(t, "governance", "update", keyFlag, "--keys", keysPath, "--other-node-state", statePath)
 
-	// Both nodes run during this promotion.
+	// Both nodes run during this promotion. The ledger would reject one that cites a block before the update.
+	first.waitForEpochOf(second)
 	first.selectInRole("member-002/1")
 	requireCommand(t, "governance", "promote-secondary", keyFlag, "1")
 	second.selectInRole("member-002/1")
