@@ -42,6 +42,8 @@ type exchange struct {
 	offers      map[protocol.MemberIndex]*Offer
 	ownOffer    *Offer
 	ownSignedAt time.Time
+
+	offeredEpochs map[protocol.MemberIndex]offeredEpoch
 }
 
 // HandleFrame processes a frame of this package's range without blocking. An error is the sender's fault.
@@ -58,6 +60,7 @@ func (s *Service) HandleFrame(from protocol.MemberIndex, messageType protocol.Me
 	defer s.mutex.Unlock()
 	switch message := message.(type) {
 	case *Offer:
+		s.offeredEpochs[from] = offeredEpoch{message.Epoch, time.Now()}
 		if _, isAsked := s.offers[from]; isAsked {
 			s.offers[from] = message
 		}

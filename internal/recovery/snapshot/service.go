@@ -105,7 +105,7 @@ func Open(config Config) (*Service, error) {
 	directory, head := config.Directory, config.State.GetHead()
 	s := &Service{Config: config, epochProofs: make(chan []encodedTransition, 1), epochs: epochChain{network: protocol.NewNetwork(config.Network.Genesis)}, exchange: exchange{
 		requests: fairqueue.New[peerRequest](maxPeerRequestCount),
-		waiters:  map[responseKey]chan protocol.Message{}, offers: map[protocol.MemberIndex]*Offer{},
+		waiters:  map[responseKey]chan protocol.Message{}, offers: map[protocol.MemberIndex]*Offer{}, offeredEpochs: map[protocol.MemberIndex]offeredEpoch{},
 	}}
 	if err := durablefile.CreateDirectory(directory.FS, directory.getPath(chunkDirectoryName)); err != nil {
 		return nil, err

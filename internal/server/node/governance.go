@@ -36,9 +36,10 @@ func (n *node) CheckAvailability(current, next *protocol.Configuration) error {
 	if err := n.retryCheck(reachabilityTimeout, func() error { return governance.CheckAvailability(current, next, n.isAvailable) }); err != nil {
 		return err
 	}
+	startTime := time.Now()
 	return n.retryCheck(signerReportTimeout, func() error {
 		nonVoters := n.signerTracker.ListNonVoters(time.Now(), n.network.GetCurrentEpoch().Signers)
-		nonVoters = append(nonVoters, n.listUnconfirmedSigners()...)
+		nonVoters = slices.Concat(nonVoters, n.listUnconfirmedSigners(), n.pollOutdatedFutureSigners(current, next, startTime))
 		isVoting := func(member protocol.MemberIndex, protocolVersion uint32) bool {
 			return n.isAvailable(member, protocolVersion) && !slices.Contains(nonVoters, member)
 		}
@@ -57,6 +58,18 @@ func (n *node) listUnconfirmedSigners() (signers []protocol.MemberIndex) {
 		}
 	}
 	return signers
+}
+
+// pollOutdatedFutureSigners returns the connected members that become signers in next, and have not shown since startTime that they have
+// reached current. Such a node cannot recover a lost vote log before next starts, and needs a quorum of the other signers afterwards.
+func (n *node) pollOutdatedFutureSigners(current, next *protocol.Configuration, startTime time.Time) []protocol.MemberIndex {
+	var futureSigners []protocol.MemberIndex
+	for member := range protocol.MemberIndex(len(current.Members)) {
+		if next.IsSigner(member) && !current.IsSigner(member) && member != n.self && n.isReachable(member) {
+			futureSigners = append(futureSigners, member)
+		}
+	}
+	return n.snapshots.PollPeersBeforeEpoch(futureSigners, current.Number, startTime)
 }
 
 // checkRemovals gives the keepers one merge depth to copy each epoch's last entries from its signers, and then requires that they have.
