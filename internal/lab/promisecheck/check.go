@@ -69,6 +69,7 @@ type checker struct {
 	checkpointsByNode [][]checkpointReport
 	// version4Position is that of the first entry that protocol version 4 or a later one executed, or the size of the ledger.
 	version4Position int64
+	version5Position int64 // Likewise for protocol version 5.
 	fences           []*entry
 	keyRevocations   map[string]*entry // By the name of the member whose payment key is revoked.
 	// sizesBefore caches the results of getSizeBefore.
@@ -89,7 +90,7 @@ func newChecker(r *record) *checker {
 		c.checkpointsByNode[item.node] = append(c.checkpointsByNode[item.node], item)
 	}
 	c.indexRevocations()
-	c.version4Position = r.findVersion4Position()
+	c.version4Position, c.version5Position = r.findVersionPosition(protocol.Version4), r.findVersionPosition(protocol.Version5)
 	for index := range r.ledger {
 		item := &r.ledger[index]
 		if item.isExpiryMarker {
@@ -105,14 +106,15 @@ func newChecker(r *record) *checker {
 	return c
 }
 
-// findVersion4Position returns the end of the chain block that activated protocol version 4. The ledger rejects every action
+// findVersionPosition returns the end of the chain block that activated the protocol version. The ledger rejects every action
 // for that proposal after the one that enacts it.
-func (r *record) findVersion4Position() int64 {
-	if r.initialVersion >= protocol.Version4 {
+func (r *record) findVersionPosition(version uint32) int64 {
+	if r.initialVersion >= version {
 		return 0
 	}
+	versionField := fmt.Sprintf(`"protocol_version":%d`, version)
 	for index, action := range slices.Backward(r.ledger) {
-		if action.status == client.StatusFinal && strings.Contains(action.encoding, `"protocol_version":4`) {
+		if action.status == client.StatusFinal && strings.Contains(action.encoding, versionField) {
 			for index < len(r.ledger) && r.ledger[index].executedAtMs == action.executedAtMs {
 				index++
 			}

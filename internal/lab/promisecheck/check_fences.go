@@ -58,14 +58,15 @@ func (c *checker) mayBeFenced(item *entry, endPosition int64) bool {
 }
 
 // isAcceptanceOfRevokedTransfer reports whether item is an acceptance with DS02 that follows a cutoff or fence of its reserved transfer.
-// Protocol version 5 rejects those.
+// Protocol version 5 rejects those. A fence counts only if that version made the reservation, because earlier ones store no credential.
 func (c *checker) isAcceptanceOfRevokedTransfer(item *entry) bool {
 	original := c.entriesByID[item.getDetails().originalID]
-	if item.getKind() != kindAcceptance || item.reason != "DS02" || original == nil {
+	if item.getKind() != kindAcceptance || item.reason != "DS02" || original == nil || item.position < c.version5Position {
 		return false
 	}
 	revocation := c.keyRevocations[original.getDebtor()]
-	return (revocation != nil && original.position < revocation.position && revocation.position < item.position) || c.mayBeFenced(original, item.position)
+	return (revocation != nil && original.position < revocation.position && revocation.position < item.position) ||
+		(original.position >= c.version5Position && c.mayBeFenced(original, item.position))
 }
 
 // isAfterVersion4Entry reports whether protocol version 4 was active at the node of source when that request was sent.

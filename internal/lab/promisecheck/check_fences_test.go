@@ -74,6 +74,7 @@ func TestDS02OfAnAcceptanceNeedsARevocationAfterItsTransfer(t *testing.T) {
 		"a refusal is not rejected": {fencedPosition, kindRefusal, true, true, false},
 	} {
 		r := newFenceRecord()
+		r.initialVersion = protocol.Version5
 		decision := state{content: r.ledger[test.originalPosition].content, position: int64(len(r.ledger)), status: client.StatusRejected, reason: "DS02"}
 		decision.id, decision.details = uuid.UUID{0xff}, unique.Make(details{kind: test.kind, originalID: decision.id})
 		r.ledger = append(r.ledger, entry{state: decision})
@@ -81,6 +82,40 @@ func TestDS02OfAnAcceptanceNeedsARevocationAfterItsTransfer(t *testing.T) {
 			r.tokens = nil
 		}
 		if !test.hasCutoff {
+			r.faults = nil
+		}
+		require.Equal(t, test.isExpectedToBeExplained, newChecker(r).mayBeRevoked(&r.ledger[decision.position]), name)
+	}
+}
+
+func TestRevokedTransferExplainsDS02OfAnAcceptanceOnlyFromVersion5(t *testing.T) {
+	const noActivation, lastPosition = -1, cutOffPosition
+	for name, test := range map[string]struct {
+		activationPosition             int
+		isInActivatingBlock, hasCutoff bool
+		isExpectedToBeExplained        bool
+	}{
+		"cutoff on version 4":              {noActivation, false, true, false},
+		"fence on version 4":               {noActivation, false, false, false},
+		"cutoff before the activation":     {lastPosition, false, true, true},
+		"cutoff, in the activating block":  {lastPosition, true, true, false},
+		"fence, reserved before version 5": {lastPosition, false, false, false},
+		"fence, reserved on version 5":     {fencedPosition - 1, false, false, true},
+	} {
+		r := newFenceRecord()
+		decision := state{content: r.ledger[fencedPosition].content, position: lastPosition + 1, status: client.StatusRejected, reason: "DS02"}
+		decision.id, decision.details = uuid.UUID{0xff}, unique.Make(details{kind: kindAcceptance, originalID: decision.id})
+		if decision.executedAtMs = r.ledger[lastPosition].executedAtMs; !test.isInActivatingBlock {
+			decision.executedAtMs++
+		}
+		r.ledger = append(r.ledger, entry{state: decision})
+		if test.activationPosition != noActivation {
+			activation := &r.ledger[test.activationPosition]
+			activation.status, activation.encoding = client.StatusFinal, `{"protocol_version":5}`
+		}
+		if test.hasCutoff {
+			r.tokens = nil
+		} else {
 			r.faults = nil
 		}
 		require.Equal(t, test.isExpectedToBeExplained, newChecker(r).mayBeRevoked(&r.ledger[decision.position]), name)
