@@ -17,3 +17,9 @@ A model ran the test binaries of the client, the services, the transport and the
 **What failed.** The default heartbeat interval for all transport tests broke the backpressure test in 2 of 3 runs with suspensions, because that test shortens the reply timeout to 2 s.
 
 **What remains.** With the process suspended for 3 s at a time, three quarters of the time, `TestEveryCallPassesAFailoverNodeThatCannotServeIt` exceeds its 30 s. Since commits now wait, the API's tests no longer meet a lagging outbox after a commit by chance.
+
+## Too few crash points
+
+`TestBackfillRestoresTheMemberHistoryAcrossPowerLossAndPruning` requires three crash points, and once had two. Its seed selected the third at write 405, and Pebble's background work varied the write count from 387 to 494 in 150 runs. The product was not involved.
+The test now selects one write in 40, not in 70, so it has its third point at write 203, and about ten in all. A store that archives a page after adding it to the member history failed it in 4 of 5 runs, and the old test's checks in 1 of 5.
+The other tests that count their crash points have about twice the writes that they need, or more.

@@ -116,7 +116,8 @@ func TestBackfillRestoresTheMemberHistoryAcrossPowerLossAndPruning(t *testing.T)
 	require.NoError(t, f.store.StoreUnknownOutcomes([]protocol.OperationKey{unknown.GetKey()}))
 	require.NoError(t, f.store.Close())
 	var points []*vfs.MemFS
-	store := f.chain.openStore(t, recordCrashPoints(f.fs, 70, &points))
+	// Background compactions vary the write count from about 380 to 530. This interval selects the third point at write 203.
+	store := f.chain.openStore(t, recordCrashPoints(f.fs, 40, &points))
 	f.fillGaps(t, store)
 	afterPowerLoss := f.fs.CrashClone(vfs.CrashCloneCfg{})
 	require.NoError(t, store.Close())
