@@ -67,7 +67,7 @@ func (c *Client) CancelFile(ctx context.Context, reference string) ([]Result, er
 	if err != nil {
 		return nil, err
 	}
-	response, err := fetchJSON[Results](ctx, c, request{path: "/v1/file-cancellations", body: body, waitTimeout: waitTimeout})
+	response, err := fetchAcknowledgment[Results](ctx, c, request{path: "/v1/file-cancellations", body: body, waitTimeout: waitTimeout})
 	return response.Results, err
 }
 
@@ -102,7 +102,7 @@ func decodeMessageReport(body []byte) (MessageReport, error) {
 	if err := xml.Unmarshal(body, &report); err != nil {
 		return report, fmt.Errorf("decode the response as a pacs.002: %w", err)
 	}
-	return report, nil
+	return report, checkAcknowledgment(report, body)
 }
 
 // SubmitMessage has the member's node send the transactions of a pacs.008, pacs.004 or camt.056. A repeat pays

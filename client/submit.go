@@ -83,7 +83,7 @@ func sleepBeforeRepeat(ctx context.Context, sentAt time.Time) error {
 func (c *Client) fetchOperation(ctx context.Context, request request, options Options, verify verifier[Operation]) (operation Operation, _ error) {
 	for {
 		sentAt := time.Now()
-		latest, err := fetchResponse(ctx, c, request, decodeJSON[Operation], verify)
+		latest, err := fetchResponse(ctx, c, request, decodeAcknowledgment[Operation], verify)
 		if err == nil {
 			if !latest.isBehind(&operation) {
 				operation = latest

@@ -108,7 +108,7 @@ func (c *Client) CreateToken(ctx context.Context, token TokenRequest) (Token, er
 		return Token{}, err
 	}
 	isInDoubt := false
-	created, err := fetchJSON[Token](ctx, c, request{path: "/v1/tokens", body: body, isInDoubt: &isInDoubt})
+	created, err := fetchAcknowledgment[Token](ctx, c, request{path: "/v1/tokens", body: body, isInDoubt: &isInDoubt})
 	if isInDoubt && HasCode(err, CodeNameConflict) {
 		err = fmt.Errorf("an earlier attempt of this call may have created token %q, whose secret is lost; compare its creation time, revoke it and repeat the call: %w", token.Name, err)
 	}
@@ -124,7 +124,7 @@ func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
 // RevokeToken invalidates a token forever. It ends its pending operations, signed counter legs and approvals, its event streams,
 // waiting look-ups and downloads, and the tokens that it created. A 503 names what can still pay.
 func (c *Client) RevokeToken(ctx context.Context, name string) (Token, error) {
-	return fetchJSON[Token](ctx, c, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name)})
+	return fetchAcknowledgment[Token](ctx, c, request{method: http.MethodDelete, path: "/v1/tokens/" + url.PathEscape(name)})
 }
 
 // ListApprovals returns the approvals that have not expired.
@@ -135,7 +135,11 @@ func (c *Client) ListApprovals(ctx context.Context) ([]Approval, error) {
 
 // DecideApproval sets the status of an approval to ApprovalApproved or ApprovalDeclined. A decline cancels the payment's ID.
 func (c *Client) DecideApproval(ctx context.Context, approvalID, status string) (Approval, error) {
-	return postJSON[Approval](ctx, c, "/v1/approvals/"+url.PathEscape(approvalID), &ApprovalRequest{Status: status})
+	body, err := encodeBody(&ApprovalRequest{Status: status})
+	if err != nil {
+		return Approval{}, err
+	}
+	return fetchAcknowledgment[Approval](ctx, c, request{path: "/v1/approvals/" + url.PathEscape(approvalID), body: body})
 }
 
 func postJSON[T any](ctx context.Context, c *Client, path string, value any) (response T, _ error) {
