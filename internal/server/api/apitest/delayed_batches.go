@@ -15,8 +15,7 @@ func (l *Ledger) DelayBatches(operationCount int) (batches []*protocol.Batch) {
 
 // CommitDelayedBatches executes and commits the result of DelayBatches as one chain block.
 func (l *Ledger) CommitDelayedBatches(batches []*protocol.Batch) {
-	l.executeBatches(batches, 0)
-	l.Commit()
+	l.finalizeBatches(batches)
 }
 
 // ResumeNode starts a stopped node that has missed no commit.

@@ -8,8 +8,7 @@ func (l *Ledger) FinalizeBatchesUntil(description string, isDone func() bool) {
 	l.t.Helper()
 	l.waitUntil(description, func() bool {
 		if batches := l.takeBatches(); len(batches) > 0 || l.lastSlot < l.network.GetSlotAt(time.Now().Add(l.timeOffset)) {
-			l.executeBatches(batches, 0)
-			l.Commit()
+			l.finalizeBatches(batches)
 		}
 		return isDone()
 	})

@@ -182,6 +182,21 @@ func (l *Ledger) StallFinality(duration time.Duration) {
 func (l *Ledger) executeBatches(batches []*protocol.Batch, droppedBlockCount int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.executeBatchesLocked(batches, droppedBlockCount)
+}
+
+// finalizeBatches executes and commits one block with batches. It holds the mutex throughout, so that the goroutine of
+// StartFinalizing cannot commit that block in between.
+func (l *Ledger) finalizeBatches(batches []*protocol.Batch) []ledger.Entry {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.executeBatchesLocked(batches, 0)
+	entries := slices.Collect(l.chain[len(l.chain)-1].GetEntries())
+	l.commitLocked()
+	return entries
+}
+
+func (l *Ledger) executeBatchesLocked(batches []*protocol.Batch, droppedBlockCount int) {
 	chain, parent := slices.Clone(l.chain[:len(l.chain)-droppedBlockCount]), l.Nodes[0].store.GetHead().Checkpoint.Block
 	if len(chain) > 0 {
 		parent = chain[len(chain)-1].Checkpoint.Block
@@ -206,6 +221,10 @@ func (l *Ledger) executeBatches(batches []*protocol.Batch, droppedBlockCount int
 func (l *Ledger) Commit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.commitLocked()
+}
+
+func (l *Ledger) commitLocked() {
 	tip := l.chain[len(l.chain)-1]
 	certificate := &protocol.Certificate{Statement: protocol.Statement{Kind: protocol.VoteFinalize, View: protocol.View{Epoch: l.network.GetCurrentEpoch().Number, Number: tip.Height}, Checkpoint: tip.Checkpoint}}
 	for signer := range protocol.MemberIndex(l.network.GetCurrentEpoch().Quorum) {
@@ -246,8 +265,7 @@ func (l *Ledger) PruneHistory(node *Node) {
 	l.waitUntil("the history is pruned", func() bool {
 		_, err := node.store.Prune(final.Slot, func() error { return nil })
 		l.checkError(err)
-		l.executeBatches(nil, 0)
-		l.Commit()
+		l.finalizeBatches(nil)
 		return node.store.GetCoverage().FirstPosition == final.LedgerSize
 	})
 }
@@ -270,8 +288,7 @@ func (l *Ledger) startFinalizing(maxIdleTime time.Duration) {
 	l.group.Go(func() {
 		for ; l.ctx.Err() == nil; time.Sleep(pollInterval) {
 			if batches := l.takeBatches(); len(batches) > 0 || needsEmptyBlock() {
-				l.executeBatches(batches, 0)
-				l.Commit()
+				l.finalizeBatches(batches)
 			}
 		}
 	})

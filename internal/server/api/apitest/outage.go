@@ -47,10 +47,7 @@ func (l *Ledger) CommitOperations(operations ...protocol.Operation) []ledger.Ent
 	if len(operations) > 0 {
 		batches = append(batches, l.SignBatch(operations...))
 	}
-	l.executeBatches(batches, 0)
-	entries := slices.Collect(l.chain[len(l.chain)-1].GetEntries())
-	l.Commit()
-	return entries
+	return l.finalizeBatches(batches)
 }
 
 // SignBatch signs operations as their node does, with the key that their member and kind need, citing the committed head. An expiry of 0 becomes the latest one allowed.
@@ -76,8 +73,7 @@ func (l *Ledger) SignBatch(operations ...protocol.Operation) *protocol.Batch {
 func (l *Ledger) FinalizeUntil(description string, isDone func() bool) {
 	l.t.Helper()
 	l.waitUntil(description, func() bool {
-		l.executeBatches(l.takeBatches(), 0)
-		l.Commit()
+		l.finalizeBatches(l.takeBatches())
 		return isDone()
 	})
 }
