@@ -69,11 +69,21 @@ func (l *Ledger) SignBatch(operations ...protocol.Operation) *protocol.Batch {
 	return batch
 }
 
-// FinalizeUntil commits blocks with the batches that have arrived until isDone returns true.
+// FinalizeUntil commits blocks with the batches that have arrived until isDone, which it calls after each, returns true.
+// Each block advances the ledger time by at least a slot, so after the first few it commits at most one empty block per slot duration.
+// A delayed request then cannot put the ledger time far ahead of the clock, which would expire the test's operations.
 func (l *Ledger) FinalizeUntil(description string, isDone func() bool) {
 	l.t.Helper()
+	const maxUnpacedBlockCount = 10
+	var blockCount int
+	var lastBlockTime time.Time
 	l.waitUntil(description, func() bool {
-		l.finalizeBatches(l.takeBatches())
+		batches := l.takeBatches()
+		if len(batches) == 0 && blockCount >= maxUnpacedBlockCount && time.Since(lastBlockTime) < l.network.GetSlotDuration() {
+			return false
+		}
+		l.finalizeBatches(batches)
+		blockCount, lastBlockTime = blockCount+1, time.Now()
 		return isDone()
 	})
 }
