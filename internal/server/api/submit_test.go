@@ -260,8 +260,12 @@ func TestLookupWaitsForAnUnseenTransfer(t *testing.T) {
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	transfer := newTransfer("1")
-	time.AfterFunc(50*time.Millisecond, func() { must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{})) })
+	submissionErr := make(chan error, 1)
+	time.AfterFunc(50*time.Millisecond, func() {
+		submissionErr <- getError(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
+	})
 	response := sendRequest(ledger.Nodes[1], "GET", "/v1/transfers/member-000/"+transfer.ID+"?wait=final", "")
+	assertEqual(t, "error of the submission", nil, <-submissionErr)
 	assertEqual(t, "status", client.StatusFinal, decodeResponse[client.Operation](response).Status)
 }
 
