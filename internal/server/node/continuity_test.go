@@ -27,7 +27,8 @@ func (c *testCluster) restartUntilStallTimeout(config Config) (state client.Node
 	require.Eventually(c.t, func() bool {
 		status, err := started.GetStatus(c.t.Context())
 		state = status.State
-		return err == nil && strings.Contains(status.Reason, "no checkpoint has been finalized")
+		// After redialTimeout, the second reason replaces the first at a stalled node.
+		return err == nil && (strings.Contains(status.Reason, "no checkpoint has been finalized") || strings.Contains(status.Reason, "this node is cut off"))
 	}, testTimeout, 10*time.Millisecond)
 	_, readErr = started.GetAccount(c.t.Context(), config.Member, "usd")
 	return state, readErr
