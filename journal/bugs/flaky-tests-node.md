@@ -14,3 +14,13 @@ A wrong guess for the first: the one-way delay had moved the primary's clock. A 
 
 With about a sixth of a core or less for a process, many tests exceed their timeout of 20 s, first under the race detector. Those timeouts are unchanged.
 With a report delay of 2.5 s, a checkpoint that is late at both nodes can also end the hold, since the primary's peak age covers only 2.5 s. That moves clients back early, and was left.
+
+## A reason that lasts 0.6 s
+
+`TestOnlyAContinuousLedgerIsServedAfterARestartWithoutPeers` polled for the reason "no checkpoint has been finalized". A stalled node without peers replaces it by "this node is cut off" 0.7 s after its start.
+With its first poll delayed by 0.8 s, the test failed in 3 of 3 runs. It now accepts either reason, both of which follow the stall timeout, and passed 5 of 5 runs with delays from 0.8 s.
+It still fails if `restrictOutdatedStatus` restricts no node, or every node.
+
+The delay was a patched copy of testify and of `waitForStatus`. With delays of 1.5 s and 3 s, every other cluster test passed, as did those of the API, the outbox and the HTTP server with 1 s.
+
+**What remains.** Under the race detector, the quick tier's four parallel clusters are not ready within 20 s if their process gets only half a core (3 of 3 runs).

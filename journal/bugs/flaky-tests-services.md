@@ -23,3 +23,13 @@ A model ran the test binaries of the client, the services, the transport and the
 `TestBackfillRestoresTheMemberHistoryAcrossPowerLossAndPruning` requires three crash points, and once had two. Its seed selected the third at write 405, and Pebble's background work varied the write count from 387 to 494 in 150 runs. The product was not involved.
 The test now selects one write in 40, not in 70, so it has its third point at write 203, and about ten in all. A store that archives a page after adding it to the member history failed it in 4 of 5 runs, and the old test's checks in 1 of 5.
 The other tests that count their crash points have about twice the writes that they need, or more.
+
+## Three races in the API's test harness
+
+Each test ran in a process of its own, with an overlay of the runtime that delays a goroutine at a random `select`, receive or mutex for up to 0.8 s. It selects rarely executed call sites most often. The product was right in each case.
+
+| Test | Evidence | Cause | Change |
+|---|---|---|---|
+| `TestOnlyNodeWithoutAPaymentKeyRevokesOnceNothingCanPay` | 9 of 60 runs with delays of up to 0.5 s | `FinalizeUntil` committed a slot of 200 ms every 5 ms. A revocation of 0.3 s put the ledger time 12 s ahead of the clock, which was the test's whole margin. With a lead of 80 s, five more tests failed because their offers or transfers expired. | After ten blocks, `FinalizeUntil` commits one empty block per slot duration: 0 of 60 runs failed. |
+| `TestRevocationInVersion3DoesNotSucceedWhilePaymentsCanPay` | 1 panic | `CommitOperations` released the lock between execution and commit, and the goroutine of `StartFinalizing` committed its block. | One lock covers both steps. |
+| `TestLookupWaitsForAnUnseenTransfer` | 1 panic | The test ended before the response to its submission, and so canceled it. | It awaits that response. |
