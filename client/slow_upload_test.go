@@ -49,7 +49,7 @@ func TestLargeRequestCompletesIfItsPingWaitsBehindItsBody(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body) // The client reports a broken upload.
 		writer.Header().Set(client.CheckpointSlotHeader, "7")
-		fmt.Fprint(writer, "<Document/>")
+		fmt.Fprint(writer, "<Document><FIToFIPmtStsRpt><OrgnlGrpInfAndSts><GrpSts>ACSC</GrpSts></OrgnlGrpInfAndSts></FIToFIPmtStsRpt></Document>")
 	}))
 	server.EnableHTTP2, server.Listener = true, congestedListener{server.Listener}
 	server.StartTLS()
