@@ -185,6 +185,7 @@ type request struct {
 	coalescer     *coalescer    // Nil unless the request may be merged with others.
 	waitTimeout   time.Duration // How long the node may hold the response.
 	isInDoubt     *bool         // Nil unless the request is a submission. See Problem.IsInDoubt.
+	isSearch      bool          // The request has a body, but only reads the ledger.
 	// maxPrefixBytes, unless 0, is the size after which the rest of the response is not read.
 	maxPrefixBytes int64
 

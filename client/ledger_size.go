@@ -27,7 +27,7 @@ func (r request) isMonotonicRead() bool {
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(r.path, prefix) }
 	// The receipt of a position never changes, and neither do the events after a cursor.
 	isImmutable := r.query.Has("position") || (r.path == eventsPath && r.query.Get("cursor") != CursorLatest)
-	return r.body == nil && r.method == "" && !isImmutable && !slices.ContainsFunc(nodePathPrefixes, hasPrefix)
+	return (r.body == nil || r.isSearch) && r.method == "" && !isImmutable && !slices.ContainsFunc(nodePathPrefixes, hasPrefix)
 }
 
 // ledgerSizeTracker holds the greatest final ledger size that a result of the client has implied.
@@ -94,7 +94,7 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request req
 	maps.Copy(bounded.query, request.query)
 	response, err := c.sendHTTPRequest(ctx, endpoint, bounded)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.Field == minLedgerSizeParameter {
-		return c.sendHTTPRequest(ctx, endpoint, request) // Release 0.3.0 lacks the parameter.
+		return c.sendHTTPRequest(ctx, endpoint, request) // Release 0.3.0 lacks the parameter, as does 0.4.0 for a search.
 	}
 	return response, err
 }

@@ -123,3 +123,23 @@ func TestReadAfterABarrierIsRefusedByANodeThatLacksItsCheckpoint(t *testing.T) {
 	_, err := node.GetAccount(t.Context(), "member-000", "usd")
 	require.True(t, client.HasCode(err, client.CodeSyncing), err)
 }
+
+func TestSearchForEqualPaymentsDoesNotGoBackwardAfterAFailover(t *testing.T) {
+	t.Parallel()
+	ahead, behind := apitest.NewLedger(t, 1), apitest.NewLedger(t, 1)
+	transfer := protocoltest.NewTransfer(1, 0, 1, 100, 0)
+	ahead.CommitOperations(transfer)
+	var active atomic.Pointer[apitest.Node]
+	active.Store(ahead.Nodes[0])
+	endpoint := startServer(t, ahead.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {
+		active.Load().Handler.ServeHTTP(writer, request)
+	})
+	node := must(client.New(client.Config{Node: endpoint, MaxAttemptCount: 1}))
+	must(node.GetNetwork(t.Context()))
+	active.Store(behind.Nodes[0])
+	_, transferErr := node.FindEqualPayments(t.Context(), newTransfers(1))
+	returnErr := node.CheckEqualReturns(t.Context(), client.ReturnRequest{ID: client.NewID(), OriginalDebtor: "member-001", OriginalID: client.NewID(), Reason: "AC04"})
+	for _, err := range []error{transferErr, returnErr} {
+		require.ErrorContains(t, err, "below min_ledger_size")
+	}
+}

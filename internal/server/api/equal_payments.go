@@ -44,9 +44,9 @@ type transferBuilder struct {
 func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (protocol.Operation, error) {
 	operation, err := b.service.buildPlaintextOperation(protocol.KindTransfer, operationbuilder.Fields(*transfer))
 	if err == nil && transfer.DuplicateCheck != nil {
-		return b.sealCheckedTransfer(operation, *transfer.DuplicateCheck)
+		return b.sealCheckedTransfer(operation, transfer.Creditor, *transfer.DuplicateCheck)
 	} else if err == nil && b.mayServeReleasedCommand && mayBeReleasedRow(&operation) {
-		operation, err = b.sealCheckedTransfer(operation, client.DuplicateCheck{Origin: duplicatecheck.ReleasedCommandOrigin})
+		operation, err = b.sealCheckedTransfer(operation, transfer.Creditor, client.DuplicateCheck{Origin: duplicatecheck.ReleasedCommandOrigin})
 		if err = explainUnrequestedCheck(err); b.refusesWholeRequest {
 			b.requestErr = cmp.Or(b.requestErr, err)
 		}
@@ -57,8 +57,8 @@ func (b *transferBuilder) buildTransfer(transfer *client.TransferRequest) (proto
 	return b.service.sealMemo(operation, err)
 }
 
-func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, options client.DuplicateCheck) (protocol.Operation, error) {
-	payment, err := b.checkTransfer(&operation, options)
+func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, creditorIdentifier string, options client.DuplicateCheck) (protocol.Operation, error) {
+	payment, err := b.checkTransfer(&operation, creditorIdentifier, options)
 	if payment != nil && !payment.IsUnpaid {
 		err = newEqualPaymentProblem("the transfer %s; if it is a new payment, allow equal payments", b.service.describeEqualPayment(payment))
 		if payment.HasStatedID {
@@ -68,11 +68,16 @@ func (b *transferBuilder) sealCheckedTransfer(operation protocol.Operation, opti
 	return b.service.sealMemo(operation, b.service.refuseUnlessRepeat(&operation, err))
 }
 
-func (b *transferBuilder) checkTransfer(operation *protocol.Operation, options client.DuplicateCheck) (*duplicatecheck.Payment, error) {
+func (b *transferBuilder) checkTransfer(operation *protocol.Operation, creditorIdentifier string, options client.DuplicateCheck) (*duplicatecheck.Payment, error) {
 	if b.check == nil {
 		b.check = b.service.newDuplicateCheck()
 	}
 	payment, err := b.check.CheckTransfer(operation, options)
+	if err == nil && (payment == nil || payment.IsUnpaid) {
+		var formerPayment *duplicatecheck.Payment
+		formerPayment, err = b.findPaymentToFormerCreditor(*operation, creditorIdentifier, options)
+		payment = cmp.Or(formerPayment, payment)
+	}
 	return payment, b.service.convertCheckError(err)
 }
 
@@ -85,7 +90,7 @@ func (b *transferBuilder) appendEqualPayment(payments []client.EqualPayment, ind
 		problem.Detail = fmt.Sprintf("transfers.%d: %s", index, problem.Detail)
 		return nil, &problem
 	}
-	payment, err := b.checkTransfer(&operation, *transfer.DuplicateCheck)
+	payment, err := b.checkTransfer(&operation, transfer.Creditor, *transfer.DuplicateCheck)
 	if payment == nil {
 		return payments, err
 	}
@@ -190,7 +195,7 @@ func (s *submissionService) addEvictedTotal(proof *client.OriginalProof, basis l
 }
 
 func (s *submissionService) newEqualPaymentsRoute() route {
-	return route{id: "findEqualPayments", method: http.MethodPost, path: "/v1/transfers/equal", handle: s.findEqualPayments,
+	return route{id: "findEqualPayments", method: http.MethodPost, path: "/v1/transfers/equal", handle: s.findEqualPayments, isSearch: true,
 		summary: "List the transfers that their duplicate check would refuse, and send none", request: client.BulkRequest{}, hasProtobufRequest: true, response: client.EqualPaymentList{}}
 }
 
@@ -238,7 +243,7 @@ func (s *submissionService) FindEqualPayments(ctx context.Context, transfers []c
 }
 
 func (s *submissionService) newEqualReturnsRoute() route {
-	return route{id: "checkEqualReturns", method: http.MethodPost, path: "/v1/returns/equal", handle: s.checkEqualReturns,
+	return route{id: "checkEqualReturns", method: http.MethodPost, path: "/v1/returns/equal", handle: s.checkEqualReturns, isSearch: true,
 		summary: "Check a return against the earlier ones, and send nothing", request: client.ReturnRequest{}, response: client.EqualPaymentList{}}
 }
 

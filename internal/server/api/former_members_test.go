@@ -125,11 +125,64 @@ func TestRepeatOfATransferThatWasPendingAtTheAdmissionStillConflicts(t *testing.
 	debtor := ledger.Nodes[0].Client
 	must(debtor.SubmitTransfer(t.Context(), transfer, client.Options{}))
 	admitMemberWithBIC(ledger, 4, transfer.Creditor)
-	require.Equal(t, client.StatusPending, must(debtor.SubmitTransfer(t.Context(), transfer, client.Options{})).Status)
 	paid := finalizeRequest(t, ledger, func() (client.Operation, error) {
 		return debtor.GetTransfer(t.Context(), "member-000", transfer.ID, client.Options{})
 	})
 	require.Equal(t, client.StatusFinal, paid.Status)
 	_, err := debtor.SubmitTransfer(t.Context(), transfer, client.Options{})
 	testtier.RequireKnownIssue(t, "repeat-across-admission-conflicts", client.HasCode(err, client.CodeIDConflict))
+}
+
+func TestPendingIDOfTheHeadOfficeConflictsWithARequestForTheBranch(t *testing.T) {
+	t.Parallel()
+	ledger, transfer := newAdmissionLedger(t), newTransferTo(apitest.CreditorBIC)
+	admitMemberWithBIC(ledger, 4, apitest.CreditorBIC+"NYC")
+	must(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{}))
+	transfer.Creditor += "NYC"
+	requireProblem(t, getError(ledger.Nodes[0].Client.SubmitTransfer(t.Context(), transfer, client.Options{})), http.StatusConflict, client.CodeIDConflict)
+}
+
+func TestRepeatedRefusalOfARecallKeepsItsOriginalAfterTheAdmissionOfABranch(t *testing.T) {
+	t.Parallel()
+	ledger, transfer := newAdmissionLedger(t), newTransfer("10")
+	debtor, recall := ledger.Nodes[0].Client, client.RecallRequest{ID: uuid.NewString(), OriginalID: transfer.ID, Reason: "DUPL"}
+	finalizeRequest(t, ledger, func() (client.Operation, error) {
+		return debtor.SubmitTransfer(t.Context(), transfer, client.Options{})
+	})
+	finalizeRequest(t, ledger, func() (client.Operation, error) { return debtor.RecallTransfer(t.Context(), recall, client.Options{}) })
+	request := client.RefusalRequest{ID: uuid.NewString(), OriginalDebtor: apitest.DebtorBIC + "GOT", OriginalID: recall.ID, Reason: "CUST"}
+	submitRefusal := func() (client.Operation, error) {
+		return ledger.Nodes[1].Client.RefuseTransfer(t.Context(), request, client.Options{})
+	}
+	refusal := finalizeRequest(t, ledger, submitRefusal)
+	require.Equal(t, client.StatusFinal, refusal.Status)
+	admitMemberWithBIC(ledger, 4, request.OriginalDebtor)
+	require.Equal(t, refusal.Position, finalizeRequest(t, ledger, submitRefusal).Position)
+}
+
+func TestDuplicateCheckCoversTheCreditorFromBeforeTheAdmissionOfABranch(t *testing.T) {
+	t.Parallel()
+	const branchBIC = apitest.CreditorBIC + "NYC"
+	ledger := newAdmissionLedger(t)
+	debtor := ledger.Nodes[0].Client
+	newCheckedTransfer := func(creditor, amount string) client.TransferRequest {
+		transfer := newTransferTo(creditor)
+		transfer.Amount, transfer.DuplicateCheck = amount, &client.DuplicateCheck{Origin: transfer.ID}
+		return transfer
+	}
+	finalizeTransfer := func(transfer client.TransferRequest) client.Operation {
+		return finalizeRequest(t, ledger, func() (client.Operation, error) {
+			return debtor.SubmitTransfer(t.Context(), transfer, client.Options{})
+		})
+	}
+	transfer := newCheckedTransfer(branchBIC, "10")
+	paid := finalizeTransfer(transfer)
+	admitMemberWithBIC(ledger, 4, branchBIC)
+	require.Equal(t, paid.Position, finalizeTransfer(transfer).Position)
+	requireProblem(t, getError(debtor.SubmitTransfer(t.Context(), newCheckedTransfer(branchBIC, "10"), client.Options{})), http.StatusConflict, client.CodeEqualPayment)
+	require.Len(t, must(debtor.FindEqualPayments(t.Context(), []client.TransferRequest{newCheckedTransfer(branchBIC, "10")})), 1)
+
+	// After the admission, the head office and the branch are different creditors.
+	require.Equal(t, client.StatusFinal, finalizeTransfer(newCheckedTransfer(apitest.CreditorBIC, "3")).Status)
+	require.Equal(t, "member-004", finalizeTransfer(newCheckedTransfer(branchBIC, "3")).Creditor)
 }

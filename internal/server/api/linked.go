@@ -100,7 +100,7 @@ func admitsLaterAttempt(state outbox.State) bool {
 
 // buildLinked returns an acceptance, refusal, return or recall of this node's member, with its memo encrypted.
 func (s *submissionService) buildLinked(findOriginal stateFinder, kind protocol.OperationKind, fields operationbuilder.LinkedFields) (operation protocol.Operation, err error) {
-	fields.OriginalDebtor, err = s.resolveName("original_debtor", s.restoreFormerMember(kind, fields.ID, fields.OriginalDebtor))
+	fields.OriginalDebtor, err = s.resolveName("original_debtor", s.restoreFormerMember(fields.ID, fields.OriginalDebtor))
 	if err != nil {
 		return operation, err
 	}

@@ -22,7 +22,7 @@ var minLedgerSizeParameter = queryParameter{"min_ledger_size", huma.TypeInteger,
 // addMinLedgerSize gives minLedgerSizeParameter to each of routes that reads the ledger.
 func (s *queryService) addMinLedgerSize(routes []route) []route {
 	for index, read := range routes {
-		if read.method != http.MethodGet || read.scope != client.ScopeRead || read.class == classHealth {
+		if !read.isSearch && (read.method != http.MethodGet || read.scope != client.ScopeRead || read.class == classHealth) {
 			continue
 		}
 		routes[index].parameters = append(slices.Clip(read.parameters), minLedgerSizeParameter)

@@ -24,6 +24,8 @@ type route struct {
 	requestHeaders, responseHeaders []headerField
 	// refusesHead is set where a GET has an effect or never ends.
 	refusesHead bool
+	// isSearch is set where a POST only reads the ledger.
+	isSearch bool
 	// request, response, eventData and lineData are zero values of the JSON types, or nil.
 	request, response, eventData, lineData any
 	// hasProtobufRequest means that request has a protobuf form. protobufResponse is the zero value of that of the response, or nil.

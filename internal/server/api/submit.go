@@ -18,7 +18,7 @@ func (s *submissionService) buildOperation(kind protocol.OperationKind, fields o
 }
 
 func (s *submissionService) buildPlaintextOperation(kind protocol.OperationKind, fields operationbuilder.Fields) (_ protocol.Operation, err error) {
-	fields.Creditor, err = s.resolveIdentifier("creditor", s.restoreFormerMember(kind, fields.ID, fields.Creditor))
+	fields.Creditor, err = s.resolveIdentifier("creditor", s.restoreFormerMember(fields.ID, fields.Creditor))
 	if err != nil {
 		return protocol.Operation{}, err
 	}
