@@ -23,4 +23,4 @@ It still fails if `restrictOutdatedStatus` restricts no node, or every node.
 
 The delay was a patched copy of testify and of `waitForStatus`. With delays of 1.5 s and 3 s, every other cluster test passed, as did those of the API, the outbox and the HTTP server with 1 s.
 
-**What remains.** Under the race detector, the quick tier's four parallel clusters are not ready within 20 s if their process gets only half a core (3 of 3 runs).
+**What remains.** Under the race detector, the quick tier's four parallel clusters are not ready within 20 s if their process gets only about half a core. `TestShutdownDrainsAWaitingRequest` can then also lose its response.

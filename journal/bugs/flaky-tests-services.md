@@ -33,3 +33,8 @@ Each test ran in a process of its own, with an overlay of the runtime that delay
 | `TestOnlyNodeWithoutAPaymentKeyRevokesOnceNothingCanPay` | 9 of 60 runs with delays of up to 0.5 s | `FinalizeUntil` committed a slot of 200 ms every 5 ms. A revocation of 0.3 s put the ledger time 12 s ahead of the clock, which was the test's whole margin. With a lead of 80 s, five more tests failed because their offers or transfers expired. | After ten blocks, `FinalizeUntil` commits one empty block per slot duration: 0 of 60 runs failed. |
 | `TestRevocationInVersion3DoesNotSucceedWhilePaymentsCanPay` | 1 panic | `CommitOperations` released the lock between execution and commit, and the goroutine of `StartFinalizing` committed its block. | One lock covers both steps. |
 | `TestLookupWaitsForAnUnseenTransfer` | 1 panic | The test ended before the response to its submission, and so canceled it. | It awaits that response. |
+
+Three tests of the API failed only when their process had less than one core for its eight parallel tests. Their loads, limits and assertions are unchanged.
+
+- `TestBulkRepeatGetsItsStateAboveThePeakRate` twice took over 12 s, and so got the refusal for an outdated checkpoint. Its checkpoint is now ahead of the clock, and it passes with a sleep of 13 s.
+- `TestStoppedConsumerDelaysNothingAndLosesNothing` twice exceeded the client's request timeout under the race detector. `TestUnreadResponsesOfATokenBlockNeitherPaymentsNorItsRevocation` once took 51 s, and found only 2,664 of its 5,000 requests in progress, probably because of the write timeout. Both are now serial.

@@ -54,7 +54,10 @@ func TestBulkRepeatGetsItsStateAboveThePeakRate(t *testing.T) {
 	t.Parallel()
 	fixture := protocoltest.NewFixture(4, 4, 4)
 	fixture.Genesis.Configuration.Members[0].QuotaWeight = 1
-	node, first := apitest.NewLedgerFrom(t, 1, fixture).Nodes[0], newRemittance()
+	ledger := apitest.NewLedgerFrom(t, 1, fixture)
+	ledger.AdvanceTime(10 * time.Minute) // The checkpoint stays current on a slow machine.
+	ledger.CommitOperations()
+	node, first := ledger.Nodes[0], newRemittance()
 	submit := func(rows ...client.TransferRequest) ([]client.Result, error) {
 		return node.Client.SubmitOrderedTransfers(t.Context(), rows, client.Options{OmitMemos: true})
 	}

@@ -100,8 +100,8 @@ func TestExpiryIsStreamedAndReplayed(t *testing.T) {
 	assertEqual(t, "event after the expiry's cursor", client.EventDebit, openEvents(t, node, client.EventQuery{Cursor: event.Cursor})().Event)
 }
 
+// It is serial, because under the race detector it needs about 10 s of CPU time within the request timeout.
 func TestStoppedConsumerDelaysNothingAndLosesNothing(t *testing.T) {
-	t.Parallel()
 	ledger := apitest.NewLedger(t, 1)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]

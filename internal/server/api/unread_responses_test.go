@@ -80,8 +80,8 @@ func TestUnreadResponsesToMalformedRequestsAreBounded(t *testing.T) {
 	require.LessOrEqual(t, readGauge(t, node, "lindqvist_api_connections"), 129)
 }
 
+// It is serial, because under the race detector it needs about 10 s of CPU time within the write timeout.
 func TestUnreadResponsesOfATokenBlockNeitherPaymentsNorItsRevocation(t *testing.T) {
-	t.Parallel()
 	ledger := apitest.NewLedger(t, 2)
 	ledger.StartFinalizing()
 	node := ledger.Nodes[0]
