@@ -89,7 +89,7 @@ func (c *Client) FindEqualPayments(ctx context.Context, transfers []TransferRequ
 			}
 		}
 		// Every node with this route takes protobuf.
-		list, err := fetchJSON[EqualPaymentList](ctx, c, request{path: "/v1/transfers/equal", body: body, contentType: protobuf.MediaType, isSearch: true})
+		list, err := fetchAcknowledgment[EqualPaymentList](ctx, c, request{path: "/v1/transfers/equal", body: body, contentType: protobuf.MediaType, isSearch: true})
 		if HasCode(err, CodeRequestTooLarge) && endIndex-firstIndex > 1 { // A proxy has a lower limit.
 			maxLength, endIndex = (endIndex-firstIndex)/2, firstIndex
 			continue
@@ -113,6 +113,6 @@ func (c *Client) CheckEqualReturns(ctx context.Context, returnRequest ReturnRequ
 	if err != nil {
 		return fmt.Errorf("%w: %w", errEncoding, err)
 	}
-	_, err = fetchJSON[EqualPaymentList](ctx, c, request{path: "/v1/returns/equal", body: body, isSearch: true})
+	_, err = fetchAcknowledgment[EqualPaymentList](ctx, c, request{path: "/v1/returns/equal", body: body, isSearch: true})
 	return err
 }

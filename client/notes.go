@@ -20,5 +20,5 @@ func (c *Client) SubmitNote(ctx context.Context, note NoteRequest, options Optio
 // PassBarrier returns once the member's node has every entry that was final at any node before the call.
 // The result is a checkpoint that has those entries.
 func (c *Client) PassBarrier(ctx context.Context) (Checkpoint, error) {
-	return fetchJSON[Checkpoint](ctx, c, request{path: "/v1/barriers", body: []byte("{}"), waitTimeout: waitTimeout})
+	return fetchAcknowledgment[Checkpoint](ctx, c, request{path: "/v1/barriers", body: []byte("{}"), waitTimeout: waitTimeout})
 }

@@ -76,7 +76,7 @@ func (c *Client) GetPeers(ctx context.Context) ([]Peer, error) {
 
 // GetNetwork returns the members, currencies and signing reference, from the member's own node.
 func (c *Client) GetNetwork(ctx context.Context) (Network, error) {
-	return fetchJSON[Network](ctx, c, request{path: "/v1/network"})
+	return fetchAcknowledgment[Network](ctx, c, request{path: "/v1/network"})
 }
 
 // GetGenesis returns the genesis file of the member's own node.

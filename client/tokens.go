@@ -135,19 +135,15 @@ func (c *Client) ListApprovals(ctx context.Context) ([]Approval, error) {
 
 // DecideApproval sets the status of an approval to ApprovalApproved or ApprovalDeclined. A decline cancels the payment's ID.
 func (c *Client) DecideApproval(ctx context.Context, approvalID, status string) (Approval, error) {
-	body, err := encodeBody(&ApprovalRequest{Status: status})
-	if err != nil {
-		return Approval{}, err
-	}
-	return fetchAcknowledgment[Approval](ctx, c, request{path: "/v1/approvals/" + url.PathEscape(approvalID), body: body})
+	return postJSON[Approval](ctx, c, "/v1/approvals/"+url.PathEscape(approvalID), &ApprovalRequest{Status: status})
 }
 
-func postJSON[T any](ctx context.Context, c *Client, path string, value any) (response T, _ error) {
+func postJSON[T acknowledgment](ctx context.Context, c *Client, path string, value any) (response T, _ error) {
 	body, err := encodeBody(value)
 	if err != nil {
 		return response, err
 	}
-	return fetchJSON[T](ctx, c, request{path: path, body: body})
+	return fetchAcknowledgment[T](ctx, c, request{path: path, body: body})
 }
 
 // GetURL returns the URL of the member's own node.

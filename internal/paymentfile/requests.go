@@ -74,7 +74,7 @@ func mayHaveSentRetry(memo string, first, cancellation *client.Operation) bool {
 	}
 	for _, zoneLayout := range []string{"Z07:00", ""} {
 		if createdAt, err := parseTime(dateTimeLayout+zoneLayout, payment.GroupHeader.GetValue("CreDtTm"), easternmostZone); err == nil {
-			return createdAt.Before(cancellation.Time.Truncate(time.Second))
+			return !createdAt.After(cancellation.Time)
 		}
 	}
 	return true

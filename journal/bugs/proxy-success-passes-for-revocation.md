@@ -7,8 +7,8 @@
 **Cause.** The client took every 2xx for the node's, and its decoder ignores unknown and missing fields.
 
 **Fix.** A response from which a caller concludes that something is stored must have one field that every node sets: an operation's status, a token's name, an approval's ID, a file cancellation's results, or a pacs.002's status.
-Otherwise the call fails, and says that the outcome is unknown. Bulk responses were already checked by their count.
+So must a barrier, a counter leg, a search for equal payments and the network, whose empty form made `transfer --file` panic. Otherwise the call fails, and says that the outcome is unknown. Bulk responses were already checked by their count.
 
-**Open: `proxy-page-passes-for-read`.** Reads have no such check, so that page gives an empty account or list, and `receipt` prints it. Such a receipt fails its verification.
+**Open: `proxy-page-passes-for-read`.** Other reads have no such check, so that page gives an empty account or list, and `receipt` prints it. Such a receipt fails its verification.
 
 **Test.** `TestPageOfAProxyIsNoAcknowledgment` fails without the fix. The tester's script passes. `TestPageOfAProxyStillPassesForARead` expects the rest.

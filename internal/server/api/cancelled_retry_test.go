@@ -34,12 +34,19 @@ func TestMessageInLocalTimeDoesNotRetryAgainAfterACancellationOfItsRetry(t *test
 	for _, offsetHours := range []int{-12, 0, 1, 14} {
 		require.Equal(t, "RJCT", retryMessage("M2", formatLocalTime(cancelledAt.Add(-time.Second), offsetHours)), "UTC%+d", offsetHours)
 	}
-	require.Equal(t, "ACSC", retryMessage("M3", formatLocalTime(cancelledAt, 14)))
+	require.Equal(t, "ACSC", retryMessage("M3", formatLocalTime(cancelledAt.Add(time.Second), 14)))
+}
+
+func TestMessageFromTheSecondOfACancellationDoesNotRetryAgain(t *testing.T) {
+	t.Parallel()
+	cancelledAt, retryMessage := cancelUnknownRetry(t)
+	require.Equal(t, "RJCT", retryMessage("M2", cancelledAt.Format(time.RFC3339)))
+	require.Equal(t, "RJCT", retryMessage("M2", cancelledAt.Format(time.RFC3339Nano)))
 }
 
 func TestRestampedMessageStillRetriesAgainAfterACancellationOfItsRetry(t *testing.T) {
 	t.Parallel()
 	cancelledAt, retryMessage := cancelUnknownRetry(t)
 	require.Equal(t, "RJCT", retryMessage("M2", cancelledAt.Add(-time.Minute).Format(time.RFC3339)))
-	testtier.RequireKnownIssue(t, "restamped-message-pays-cancelled-retry", retryMessage("M2", cancelledAt.Format(time.RFC3339)) == "ACSC")
+	testtier.RequireKnownIssue(t, "restamped-message-pays-cancelled-retry", retryMessage("M2", cancelledAt.Add(time.Second).Format(time.RFC3339)) == "ACSC")
 }

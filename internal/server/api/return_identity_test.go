@@ -105,7 +105,7 @@ func TestMessageDoesNotRetryAgainAfterACancellationOfItsRetry(t *testing.T) {
 	}
 	require.Equal(t, "RJCT", retryMessage("M1", cancellation.Time))
 	require.Equal(t, "RJCT", retryMessage("M2", cancellation.Time.Add(-time.Minute)))
-	require.Equal(t, "ACSC", retryMessage("M3", cancellation.Time))
+	require.Equal(t, "ACSC", retryMessage("M3", cancellation.Time.Add(time.Second)))
 }
 
 // A node or command of release 0.4.0 finds the return only under that ID, and would pay it again.
