@@ -12,7 +12,8 @@ Four of the six signers voted, and the other two could not recover their vote lo
 **Cost.** A proposal or vote that needs a future signer waits for its response, and is refused after 7 s.
 
 **What remains.** An offer does not show whether its node is `ready`. A future signer that is behind within the current epoch still counts, and the stall then lasts until it has caught up. So do one that has lost its consensus key, and a syncing future producer.
-The recovery of a vote log follows the arrival in the epoch, and so races with the vote. It came first in six of six runs in which the guard had waited for that arrival.
+The recovery of a vote log follows the arrival in the epoch, and so races with the vote. Another independent tester (a model) saw the vote win in 5 of 38 trials, after which only an override resumes voting.
+By the code, the signers' rate limit of 400 ms drops the node's first query of the new epoch, and the guard releases the vote before its retry. Counting a member only 2 s after its first current offer was not tried.
 
 **Considered.** Health reports from every node that a proposal names. A voter's node often has only an occasional connection to it, which reports would keep open, and release 0.4.0 sends none. A request for a report would be a new message.
 
