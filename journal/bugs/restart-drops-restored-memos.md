@@ -14,6 +14,9 @@ An envelope is used only if it matches the hash in a final entry, so an altered 
 
 **Cost.** A node with a gap keeps up to 16 more segments of its log, which is 128 MiB, and reads them at a start. While `unconfirmed/` exists, each start reads its log, and holds up to 128 MiB of its envelopes until the node is ready without a gap.
 
+An independent tester (a model) measured the start of a node with a lasting gap, on busy cores: 5 s after 500,000 transfers, and 17 to 23 s after about a million, against 0.8 s after 420,000 before the fix.
+Each start looks up every operation of the kept segments. The fix stays, because a lost memo is worse.
+
 **Limit.** A gap may never be filled, so a segment is deleted once 16 later ones follow it. A memo is thus still lost if its node logs 128 MiB of further operations and then restarts, all before the backfill reaches that entry.
 
 **Tests.** `TestBackfillAfterAFurtherRestartTakesAMemoFromTheRestoredOutbox`, `TestReplayTakesAMemoFromTheOutboxOfAnUnauthenticatedBackup`, `TestEnvelopeOfAnEntryInAGapSurvivesRestarts`, `TestLastingGapRetainsABoundedSegmentCount`,
