@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -165,7 +167,16 @@ func removeFounder(t *testing.T, operators []*operator, account string) {
 	devnettest.RequireText(t, castVotes(remaining[1:], hash), "epoch 9", "is closed")
 	waitForEpoch(remaining, 9)
 	devnettest.RequireText(t, remaining[0].runBlock("governance list\n"), "removed", "member-004 500", `"k":40`)
-	removed.waitForStatus("no connected peer", func(status client.StatusReport) bool { return status.Peers.ConnectedCount == 0 })
+	// The removed node's own count of peers can stay above 0: if it dials before it executes its removal, it keeps that connection.
+	removed.waitForStatus("the stall after its removal", func(status client.StatusReport) bool {
+		return status.State == client.NodeStalled && strings.Contains(status.Reason, "removed from the ledger")
+	})
+	for _, o := range remaining {
+		devnettest.WaitUntil(t, o.Member+": only the remaining members as peers", func() bool {
+			peers, err := o.client.GetPeers(t.Context())
+			return err == nil && len(peers) == len(remaining)-1 && !slices.ContainsFunc(peers, func(peer client.Peer) bool { return peer.Member == removed.Member })
+		})
+	}
 	removed.sendFiles(remaining[:1], "proposal.json")
 	devnettest.RequireText(t, remaining[0].runScript(1, "lindqvist governance submit proposal.json"), "no authority")
 	removed.process.Stop(t, os.Interrupt)
