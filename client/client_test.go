@@ -72,10 +72,11 @@ func TestSignedBatchesFailOverAndPayOnce(t *testing.T) {
 		panic(http.ErrAbortHandler)
 	})
 	refusingNode := startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
-	// The working node gets the last attempt, whose timeout is RequestTimeout. An earlier one has 2 s for all receipts of its batch.
-	failoverClient := must(client.New(client.Config{Node: losingNode, FailoverNodes: []client.Endpoint{refusingNode, ledger.Nodes[2].Endpoint}, MaxAttemptCount: 3}))
 	var results []client.Result
 	for _, batch := range batches {
+		// The working node gets the last attempt, whose timeout is RequestTimeout. An earlier one has 2 s for all receipts of its batch.
+		// A client that has already failed over would start at that node.
+		failoverClient := must(client.New(client.Config{Node: losingNode, FailoverNodes: []client.Endpoint{refusingNode, ledger.Nodes[2].Endpoint}, MaxAttemptCount: 3}))
 		results = append(results, must(failoverClient.SubmitBatch(t.Context(), batch, wait))...)
 	}
 	for index, transfer := range transfers {

@@ -27,5 +27,5 @@ A later search repeated the tests of the client and the commands, also with rand
 | Test | Evidence | Cause | Fix |
 |---|---|---|---|
 | `TestSecondaryNodeIsRegisteredPromotedAndRemoved` | 1 failure with random delays; 2 of 2 if the secondary commits 1 s late | It signed a promotion at the secondary right after an update at the primary. The promotion cited a block before that update, and was rightly refused. | It waits until the secondary has entered the primary's epoch. |
-| `TestSignedBatchesFailOverAndPayOnce` | 1 failure under load, whose log lacks the cause; 1 traced failure in 110 runs, most with random delays | The working node had one attempt, with 2 s for all receipts of a large batch, which take 0.9 s with the race detector. A timeout after the last receipt counts as no progress, and the fourth attempt went to the failed own node. | The client has three attempts. The last one has the request timeout of 30 s. The test still fails if the client skips that node. |
+| `TestSignedBatchesFailOverAndPayOnce` | 1 failure under load, whose log lacks the cause; 1 traced failure in 110 runs, most with random delays | The working node had one attempt, with 2 s for all receipts of a large batch, which take 0.9 s with the race detector. A timeout after the last receipt counts as no progress, and the fourth attempt went to the failed own node. | Each batch has a new client with three attempts. The last one has the request timeout of 30 s. The test still fails if the client skips that node. |
 | `TestRetryOfAnEarlierReleaseInTransitPaysNoRowTwice` | 1 failure with the race detector on an overloaded machine | The command's timeout of 1 minute includes a second plan, which looks up all row IDs. With the race detector that takes over 10 s of CPU time. | `--timeout 5m`. With a delay of 2 s per look-up it failed before, and passes. |
