@@ -103,7 +103,7 @@ func TestMessageDoesNotRetryAgainAfterACancellationOfItsRetry(t *testing.T) {
 		message := strings.NewReplacer("<MsgId>M1", "<MsgId>"+messageID, "2020-01-25T08:00:00Z", createdAt.Format(time.RFC3339)).Replace(formatTransferMessage(1))
 		return must(r.debtor.SubmitMessage(t.Context(), []byte(message), client.MessageOptions{RetriesRejected: true}, client.Options{Wait: true})).GroupStatus
 	}
-	require.Equal(t, "RJCT", retryMessage("M1", cancellation.Time))
+	require.Equal(t, "RJCT", retryMessage("M1", cancellation.Time.Add(time.Second)))
 	require.Equal(t, "RJCT", retryMessage("M2", cancellation.Time.Add(-time.Minute)))
 	require.Equal(t, "ACSC", retryMessage("M3", cancellation.Time.Add(time.Second)))
 }
