@@ -12,7 +12,7 @@ An independent reviewer (a model) that made none of these edits checked those fr
 | 61b8ee96 | The failover test of signed batches has three attempts. | **Still depended on timing; repaired in 41c8a98f.** Its second batch started at the working node, and so had one attempt of 2 s there. A skip of that node: caught. |
 | 61b8ee96 | A wait for a secondary's epoch, and `--timeout 5m` | The same assertions. Neither test is about time. |
 | 452f78fb | A message must be later than a cancellation to retry again. | It follows the fix, but was **weaker; repaired in 8cb83590.** No comparison of message IDs: missed, and now caught. |
-| b07b389e | The governance test checks a removal at the remaining nodes. | The old assertion was wrong. The new one is **weaker** on the end of the old connections, which only the transport's tests now check. They accept an end by timeout: no explicit close was missed. |
+| b07b389e | The governance test checks a removal at the remaining nodes. | The old assertion was wrong. The new one is **weaker** on the end of the old connections, which only the transport's tests now check. They still pass if a removal does not close them at once. |
 | 6a165462 | An expected failure no longer requires that a pending transfer's repeat succeeds. | It follows a fix that withdrew this behavior. The README's known issue includes the case. |
 | af1e6316 | A restart test also accepts the reason "cut off". | As strict, since a syncing node never has that reason. No restriction of an outdated node: caught. |
 | 973f31e6, 3c1b68fd | `apitest` paces empty blocks, and commits under one lock. | As strict. 139 tests in the files that use `FinalizeUntil` pass on versions 4 and 5. Two take 2 to 3 s longer. |
@@ -20,7 +20,7 @@ An independent reviewer (a model) that made none of these edits checked those fr
 | 908754cb, 44bcc1fc, 32fde6a3, a04da31f, 7d7c596f, b3a9fd4a | Start times, an awaited response, serial tests, a valid mock response, extracted helpers, a new parameter | As strict. |
 | 9a250c65 | The extraction of `readFirstEventHost` | Stricter: a stream that ends without an event now fails. A probe that always fails, or always succeeds: both caught. |
 
-No new test failed in its repetitions on busy cores: 20 to 1,000 runs each, but only 2 or 3 for four slow cluster tests, and 8 for the partition tests.
+No new test failed in its repetitions on busy cores: 20 to 1,000 runs each, but only 2 or 3 for four slow cluster tests and three of the client. The partition tests passed 7 or 8 runs.
 
 ## The recorded check's narrowed exemptions (f71ea9b4)
 
