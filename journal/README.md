@@ -268,6 +268,7 @@ A patch holds code that is not in the product, and is listed under its entry. It
 - The other places with each reported mistake, case by case: [storage](reviews/same-mistake-cases-of-storage.md), [payments](reviews/same-mistake-cases-of-payments.md), [old IDs and answers](reviews/same-mistake-cases-of-old-ids-and-answers.md), [stalls](reviews/same-mistake-cases-of-stalls.md), [tokens and clients](reviews/same-mistake-cases-of-tokens-and-clients.md).
 - [Leads after that audit](reviews/leads-after-the-same-mistake-audit.md): what held, and the untried leads.
 - [Review of the last edits of tests](reviews/edits-before-the-last-release.md): no assertion was lost, and three edits cover less.
+- [Review of the test edits after the repeated runs](reviews/review-of-repeated-tests.md): two edits were repaired, and one covers less.
 - [Leads before release 0.5.0](reviews/leads-before-release-0-5-0.md): what held, and the untried leads.
 - [The promises of release 0.5.0](reviews/promise-check-of-release-0-5-0.md): no violation was traced to the product; `check-promises` lacked a rule of version 5. *Written for release 0.5.0.*
 - [The testers' reproducers on release 0.5.0](reviews/reproducers-on-release-0-5-0.md): 297 of 301 pass, three show known issues, and one needs its adapted copy.
@@ -351,7 +352,12 @@ The [README](../README.md#known-issues) lists every open bug. An entry ends wher
 - [A signer on a slow link refuses and delays payments](bugs/slow-link-node-refuses.md): open, or partly fixed.
 - [The node closes the event stream of a consumer that reads slowly](bugs/steady-reader-loses-stream.md): open, or partly fixed.
 - [A descendant's counter leg pays if its node of release 0.4.0 has never been heard](bugs/unheard-secondary-leg-pays.md): open, or partly fixed.
-- [The signers resume below a backup that was taken right after a snapshot's installation](bugs/installed-snapshot-backup-is-forked.md): open, or partly fixed.
+- [A subscriber's backup from a long catch-up stalls the recovery from a loss of every disk](bugs/catch-up-backup-stalls-recovery.md): open, or partly fixed.
+- [A failover node can take a transfer back to reserved](bugs/failover-node-replays-reservation.md): open, or partly fixed.
+- [A repeat at the member's other node is charged twice](bugs/failover-repeat-is-charged-twice.md): open, or partly fixed.
+- [A node accepted the deciding vote for future signers that were syncing](bugs/guard-counts-syncing-future-signer.md): open, or partly fixed.
+- [After a failover, a later row takes the funds of one beyond the node's share](bugs/limit-at-other-node-reorders-file.md): open, or partly fixed.
+- [Without the old memo key, the repeat of a rejected acceptance gets 422](bugs/rejected-acceptance-repeat-gets-422.md): open, or partly fixed.
 
 ### Stated as an assumption or a rule
 
@@ -449,6 +455,7 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 
 ### Fixed
 
+- [The signers resumed below a backup that was taken right after a snapshot's installation](bugs/installed-snapshot-backup-is-forked.md): fixed.
 - [After a loss of every disk, a memo that only a restored outbox had was lost](bugs/memo-in-restored-outbox-is-lost.md): fixed.
 - [A descendant's counter leg paid if its secondary was replaced by a node of release 0.4.0](bugs/replaced-secondary-leg-pays.md): fixed.
 - [The runbook forked the ledger below a subscriber's newest backup](bugs/newest-backup-of-subscriber-is-lost.md): fixed.
@@ -1185,6 +1192,18 @@ The first fix of these bugs was partial, or its mechanism has since been replace
 - [The ledger never resumed if the newest backup was of a subscriber that had started from a snapshot](bugs/subscriber-backup-from-snapshot-blocks-recovery.md): fixed.
 - [A node could panic while it stopped or restarted its components](bugs/timer-callback-reads-closed-store.md): fixed.
 - [The promise check took a rule of version 5 for a violation](bugs/checker-rejects-revoked-acceptance.md): fixed.
+- [After an admission, the repeat of a paid transfer was refused](bugs/admission-makes-repeat-conflict.md): fixed.
+- [After a branch's admission, an equal transfer passed its duplicate check](bugs/duplicate-check-misses-former-creditor.md): fixed.
+- [An expected-failure test built two different geneses](bugs/flaky-cursor-test.md): fixed.
+- [Two HAProxy tests depended on the first health check](bugs/flaky-haproxy-tests.md): fixed.
+- [A partition of the transport's tests let resets through](bugs/flaky-partition-test.md): fixed.
+- [A test expected that a removed node has no connection](bugs/flaky-removal-test.md): fixed.
+- [Behind HAProxy, the Go client reported a paid transfer as certainly refused](bugs/haproxy-reset-hides-stored-payment.md): fixed.
+- [The repeat of a pacs.008 in local time paid a cancelled retry](bugs/local-creation-time-pays-cancelled-retry.md): fixed.
+- [The only failover node could hold a stream for good](bugs/only-failover-node-holds-stream.md): fixed.
+- [A proxy's page with status 200 passed for an acknowledgment](bugs/proxy-success-passes-for-revocation.md): fixed.
+- [A further restart, or an unauthenticated backup, lost a memo that only a restored outbox had](bugs/restart-drops-restored-memos.md): fixed.
+- [A search for equal payments at a lagging node let a file pay twice](bugs/search-at-lagging-node-pays-twice.md): fixed.
 
 ### Defects in tests
 

@@ -10,4 +10,6 @@ Hiding the end from the dialer alone would have caused another intermittent fail
 
 **Checks.** The three tests passed 1,000 runs each, and the package's full tier 300. Without the joint dial the first test fails, and without the closing of idle lanes `TestIdleLaneClosesIfThePeerIsStillLiveAtTheReplyTimeout` does.
 
+With the race detector, `TestBackpressureBoundsTheQueueAndKeepsTheConnection` failed 1 of 60 runs, on three cores that several whole suites shared. Its set-up took 14 s, beyond the queue's age limit of 10 s. It is unchanged.
+
 **Lesson.** A test that fails in 9% of its runs passes three runs of the CI three times in four. A new test of the full tier needs its own repetitions, which are cheap if it mostly waits.

@@ -25,7 +25,7 @@ The ratio of the whole machine's median CPU times is 1.006 in the first series a
 The ranges overlap in every row. The median CPU time per transfer is 6 to 9% higher in the first three scenarios, and the whole machine's is 1.009 times that of 0.4.0. No run had a violation, and no p99.9 exceeded 2.9 s.
 Each build missed the limit of `byzantine`, 2.5 s, once. Each also missed a limit of `max-size` once, whose name was not recorded.
 
-The same command then compared 0.4.0 with 9a250c65, which has the product code of release 0.5.0.
+The same command then compared 0.4.0 with 9a250c65.
 
 | Scenario | p99 of the worst region with 0.4.0, s | With the fixes | CPU per transfer at the median node with 0.4.0, µs | With the fixes |
 |---|---|---|---|---|
@@ -36,6 +36,18 @@ The same command then compared 0.4.0 with 9a250c65, which has the product code o
 
 The ranges overlap in every row. The median CPU time per transfer is 3% higher, and 12% under `byzantine`; the whole machine's is 1.03 times that of 0.4.0. No transfer was refused or took over 3.1 s, and no run had a violation.
 With the fixes, one run of `max-size` missed the limit of 2.5 s. Release 0.4.0 missed it once under `byzantine`, and the limit on uncited tips once under `max-size`.
+
+The last series compared 0.4.0 with 3048cf92, which has the product code of release 0.5.0.
+
+| Scenario | p99 of the worst region with 0.4.0, s | With the fixes | CPU per transfer at the median node with 0.4.0, µs | With the fixes |
+|---|---|---|---|---|
+| `steady` | 1.02, 1.07, 1.01 | 1.08, 1.09, 1.10 | 48.0, 44.7, 43.6 | 45.9, 42.7, 45.4 |
+| `crash` | 1.36, 1.22, 1.41 | 1.33, 2.84, 1.22 | 40.3, 41.8, 43.5 | 42.4, 42.4, 43.5 |
+| `byzantine` | 2.32, 1.88, 2.94 | 2.52, 1.60, 2.41 | 59.6, 54.9, 59.6 | 61.2, 56.7, 56.9 |
+| `max-size` | 1.98, 1.64, 1.96 | 1.79, 2.26, 2.03 | 62.5, 56.8, 58.3 | 60.8, 56.9, 57.7 |
+
+Under `steady` the p99 is 0.07 s higher at the median, outside the range of 0.4.0 in this series but not in the two before. One run of `crash` with the fixes took 2.84 s and missed its limit of 2 s; that was not traced.
+Each build missed the limit of `byzantine` once, and 0.4.0 another of `max-size`. The median CPU time per transfer is between 4% lower and 2% higher, and the whole machine's is 0.99 times that of 0.4.0. No p99.9 exceeded 3.1 s, and no run had a violation.
 
 ## Harder cases, on real packets
 

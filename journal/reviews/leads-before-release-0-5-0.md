@@ -35,3 +35,31 @@ Six of the recorded runs reported violations. The tester judged them from the pr
 
 All nodes down beyond the duplicate window; batches that are buffered exactly at the activation; wrong clocks at a closing; a successor that 0.4.0 founded; a replay from a throttled source; a day's end for limits and approvals on real processes;
 statement pages of 20 MB on slow links; a secondary that goes back to 0.4.0.
+
+## A second series, on c18342a5
+
+Three further independent testers (models) had up to an hour each, at load averages of 100 to 880, and judged no latency. Two more tried the fixes. Each find has a file in [bugs](../bugs).
+
+| Area | Finds | What held |
+|---|---|---|
+| Recorded clients | One wrong refusal after an admission | 8 recorded runs with about 356,000 requests and 251 kills, 3 runs with 2.4 million entries and power cuts, and 7 with changes of the members. Eight runs failed on errors of the tester's harness, two of which were not repeated. |
+| Clients and connectors | Four wrong answers, a wrong order, a held stream and a double charge of a limit | 5 runs with 97,889 IDs and 109 faults, also through HAProxy |
+| The core and the operator's tools | One stall after a vote | 14 runs with over 400 epochs and overlapping faults, and a split of the signers for 22 minutes |
+| Fixes of the client and the API | Two double payments, one regression, two incomplete fixes and a wrong refusal | 480 calls with pauses and kills; 6 streams across 8 outages |
+| Fixes of the recovery | One incomplete fix, and a slower start | 4 losses of every disk across a governance change; 15 states of `unconfirmed/` |
+
+Seen, without a reproducer:
+
+- `wait=final` again returned `pending` early at a recovering node.
+- `statement --csv` of 10,000 entries with 2 KB memos failed on a link of 4 Mbit/s.
+- `SubmitMessage` with `Wait` reported a retry that awaited approval as `RJCT`, with the first attempt's reason.
+- An `XpryDtTm` at the end of the year 9999 refuses its file, and a camt.053 can have an amount of 20 digits, above the standard's 18.
+- A replay on long paths waits about 2 s at some epochs' ends, and a replaying node can report `ready` while 20 to 36 s behind.
+- After an override, resumption took a minute if wiped signers ran beside pruned ones. An interrupted `audit export` logs a false error.
+
+From the code:
+
+- With its own node down and one failover node that keeps refusing, a call never returns to a failover node that has timed out once.
+- Catch-up can give up a memo that a pruned keeper still holds. One damaged record in `unconfirmed/` drops all later memos.
+- A backup from between a snapshot's download and its installation may lack a proof. So may one whose snapshot ends an epoch.
+- A deadline without `IntrBkSttlmDt` takes its day from a `CreDtTm` without an offset. With a clock that is ahead, a lost response can mark a row that this run paid as `already_sent`.
