@@ -367,6 +367,9 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint Endpoint, request
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+endpoint.Token)
 	httpRequest.Header.Set(ExplicitChecksHeader, "true")
+	if request.isSearch {
+		httpRequest.Header.Set(MinLedgerSizeHeader, strconv.FormatUint(c.ledgerSize.size.Load(), 10))
+	}
 	if request.body != nil {
 		httpRequest.Header.Set("Content-Type", cmp.Or(request.contentType, "application/json"))
 	}

@@ -19,6 +19,9 @@ const minLedgerSizeParameter = "min_ledger_size"
 // LedgerSizeHeader holds the node's final ledger size at the start of a response under /v1.
 const LedgerSizeHeader = "Lindqvist-Ledger-Size"
 
+// MinLedgerSizeHeader is min_ledger_size for a search with a body. Release 0.4.0 ignores it, but would refuse a parameter during the upload.
+const MinLedgerSizeHeader = "Lindqvist-Min-Ledger-Size"
+
 // nodePathPrefixes select the reads that describe a node, or that the client verifies, and so also work at a node that is behind.
 var nodePathPrefixes = []string{"/readyz", "/v1/status", "/v1/peers", "/v1/genesis", "/v1/governance/epochs", "/v1/backup", "/v1/tokens", "/v1/approvals"}
 
@@ -27,7 +30,7 @@ func (r request) isMonotonicRead() bool {
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(r.path, prefix) }
 	// The receipt of a position never changes, and neither do the events after a cursor.
 	isImmutable := r.query.Has("position") || (r.path == eventsPath && r.query.Get("cursor") != CursorLatest)
-	return (r.body == nil || r.isSearch) && r.method == "" && !isImmutable && !slices.ContainsFunc(nodePathPrefixes, hasPrefix)
+	return r.body == nil && r.method == "" && !isImmutable && !slices.ContainsFunc(nodePathPrefixes, hasPrefix)
 }
 
 // ledgerSizeTracker holds the greatest final ledger size that a result of the client has implied.
@@ -94,7 +97,7 @@ func (c *Client) sendRequest(ctx context.Context, endpoint Endpoint, request req
 	maps.Copy(bounded.query, request.query)
 	response, err := c.sendHTTPRequest(ctx, endpoint, bounded)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem && problem.Field == minLedgerSizeParameter {
-		return c.sendHTTPRequest(ctx, endpoint, request) // Release 0.3.0 lacks the parameter, as does 0.4.0 for a search.
+		return c.sendHTTPRequest(ctx, endpoint, request) // Release 0.3.0 lacks the parameter.
 	}
 	return response, err
 }

@@ -143,3 +143,20 @@ func TestSearchForEqualPaymentsDoesNotGoBackwardAfterAFailover(t *testing.T) {
 		require.ErrorContains(t, err, "below min_ledger_size")
 	}
 }
+
+// A node of release 0.4.0 refuses a parameter of a search before it has read the body, which a proxy turns into its own error.
+func TestSearchHasNoQuery(t *testing.T) {
+	t.Parallel()
+	ledger := apitest.NewLedger(t, 1)
+	ledger.CommitOperations(protocoltest.NewTransfer(1, 0, 1, 100, 0))
+	endpoint := startServer(t, ledger.Nodes[0], func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost && request.URL.RawQuery != "" {
+			writer.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		ledger.Nodes[0].Handler.ServeHTTP(writer, request)
+	})
+	node := must(client.New(client.Config{Node: endpoint, MaxAttemptCount: 1}))
+	must(node.GetNetwork(t.Context()))
+	require.NoError(t, getCallError(node.FindEqualPayments(t.Context(), newTransfers(1))))
+}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,15 +20,21 @@ const ledgerSizeWaitTimeout = time.Second
 var minLedgerSizeParameter = queryParameter{"min_ledger_size", huma.TypeInteger,
 	"A ledger size that the caller has seen at any node, for example in the header `Lindqvist-Ledger-Size` of any response. A node that does not reach it within a second responds with 503."}
 
-// addMinLedgerSize gives minLedgerSizeParameter to each of routes that reads the ledger.
+var minLedgerSizeHeader = headerField{client.MinLedgerSizeHeader, huma.TypeInteger, "What `min_ledger_size` is for a `GET`."}
+
+// addMinLedgerSize gives minLedgerSizeParameter or minLedgerSizeHeader to each of routes that reads the ledger.
 func (s *queryService) addMinLedgerSize(routes []route) []route {
 	for index, read := range routes {
-		if !read.isSearch && (read.method != http.MethodGet || read.scope != client.ScopeRead || read.class == classHealth) {
+		switch {
+		case read.isSearch:
+			routes[index].requestHeaders = append(slices.Clip(read.requestHeaders), minLedgerSizeHeader)
+		case read.method == http.MethodGet && read.scope == client.ScopeRead && read.class != classHealth:
+			routes[index].parameters = append(slices.Clip(read.parameters), minLedgerSizeParameter)
+		default:
 			continue
 		}
-		routes[index].parameters = append(slices.Clip(read.parameters), minLedgerSizeParameter)
 		routes[index].handle = func(writer http.ResponseWriter, request *http.Request) error {
-			if err := s.waitForLedgerSize(request); err != nil {
+			if err := s.waitForLedgerSize(request, read.isSearch); err != nil {
 				return err
 			}
 			return read.handle(writer, request)
@@ -45,9 +52,12 @@ func (s *queryService) setLedgerSizeHeader(header http.Header) {
 	header.Set(client.LedgerSizeHeader, strconv.FormatUint(s.Store.GetHead().Checkpoint.LedgerSize, 10))
 }
 
-func (s *queryService) waitForLedgerSize(request *http.Request) error {
-	query := newQueryParser(request)
-	minSize := query.parseUint(minLedgerSizeParameter.name, 0, protocol.MaxPosition)
+func (s *queryService) waitForLedgerSize(request *http.Request, isSearch bool) error {
+	query, name := newQueryParser(request), minLedgerSizeParameter.name
+	if isSearch {
+		query.Values, name = url.Values(request.Header), client.MinLedgerSizeHeader
+	}
+	minSize := query.parseUint(name, 0, protocol.MaxPosition)
 	isBehind := func() bool { return s.Store.GetHead().Checkpoint.LedgerSize < minSize }
 	if query.err != nil || !isBehind() {
 		return query.err
