@@ -10,4 +10,7 @@
 
 **Cost.** A second search for a transfer whose identifier has a former member. As with files, the ledger cannot compare payments to different creditors, so one that was pending at the admission is not found.
 
+**Open: `later-payment-hides-former-creditor`.** A further independent tester (a model) showed that the search returns only the latest equal payment. If that is an allowed one to the head office from after the admission, it hides the earlier one,
+for a transfer and for a file's row. The search would need an upper bound on the position, which was not tried. `TestLaterPaymentToTheHeadOfficeStillHidesTheOneFromBeforeTheAdmission` expects the failure.
+
 **Test.** `TestDuplicateCheckCoversTheCreditorFromBeforeTheAdmissionOfABranch` fails without the fix. The tester's script passes.

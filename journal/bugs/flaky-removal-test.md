@@ -17,3 +17,5 @@ The test passed 8 of 8 runs, and 2 of 2 with the delay. It fails if the transpor
 | `TestPromisesHoldWithAnOldDisk` | 1 of 33 | The restored node refused, as syncing, the repeats of two transfers that it had reported as final. Probably the rollback of its disk came later than the 3 s that the checker allows. A forced state of syncing, a partition and a slow link after the restore gave no such refusal in 16 runs. |
 | `TestNodeStartsFromASnapshotUnderLoadBesideAByzantinePeer` | 1 of 21 | The first wait for the remaining gap timed out, and the nodes' logs were not kept. That step then passed 182 of 182 runs. |
 | The three tests on real packets | 3 of 89 | They exceeded their limits while their cores were overloaded, as [before](packet-test-fails-under-load.md). |
+
+Beside a whole run of the CI, the first test then passed 60 of 60 runs, and the second 30 of 30.

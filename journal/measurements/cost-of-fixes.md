@@ -37,7 +37,7 @@ The same command then compared 0.4.0 with 9a250c65.
 The ranges overlap in every row. The median CPU time per transfer is 3% higher, and 12% under `byzantine`; the whole machine's is 1.03 times that of 0.4.0. No transfer was refused or took over 3.1 s, and no run had a violation.
 With the fixes, one run of `max-size` missed the limit of 2.5 s. Release 0.4.0 missed it once under `byzantine`, and the limit on uncited tips once under `max-size`.
 
-The last series compared 0.4.0 with 3048cf92, which has the product code of release 0.5.0.
+The last series compared 0.4.0 with 3048cf92. Release 0.5.0 differs from that only in a header of the searches for equal payments.
 
 | Scenario | p99 of the worst region with 0.4.0, s | With the fixes | CPU per transfer at the median node with 0.4.0, µs | With the fixes |
 |---|---|---|---|---|

@@ -38,7 +38,7 @@ statement pages of 20 MB on slow links; a secondary that goes back to 0.4.0.
 
 ## A second series, on c18342a5
 
-Three further independent testers (models) had up to an hour each, at load averages of 100 to 880, and judged no latency. Two more tried the fixes. Each find has a file in [bugs](../bugs).
+Three further independent testers (models) had up to an hour each, at load averages of 100 to 880, and judged no latency. Three more tried the fixes. Each find has a file in [bugs](../bugs).
 
 | Area | Finds | What held |
 |---|---|---|
@@ -46,10 +46,13 @@ Three further independent testers (models) had up to an hour each, at load avera
 | Clients and connectors | Four wrong answers, a wrong order, a held stream and a double charge of a limit | 5 runs with 97,889 IDs and 109 faults, also through HAProxy |
 | The core and the operator's tools | One stall after a vote | 14 runs with over 400 epochs and overlapping faults, and a split of the signers for 22 minutes |
 | Fixes of the client and the API | Two double payments, one regression, two incomplete fixes and a wrong refusal | 480 calls with pauses and kills; 6 streams across 8 outages |
+| The fixes of those finds | One regression beside nodes of 0.4.0, and one double payment | Files, cancellations, statements and exchanges at healthy, syncing and removed nodes of three releases |
 | Fixes of the recovery | One incomplete fix, and a slower start | 4 losses of every disk across a governance change; 15 states of `unconfirmed/` |
 
 Seen, without a reproducer:
 
+- After an admission of a branch, the command of 0.4.0 paid a new export again at a new node.
+- HAProxy 2.6 did not return an HTTP/2 connection's window after a 400 that preceded the end of an upload on a slow link, so every retry stalled. An early 429 or 503 may do the same.
 - `wait=final` again returned `pending` early at a recovering node.
 - `statement --csv` of 10,000 entries with 2 KB memos failed on a link of 4 Mbit/s.
 - `SubmitMessage` with `Wait` reported a retry that awaited approval as `RJCT`, with the first attempt's reason.

@@ -15,3 +15,5 @@ All 301 reproducers of the independent testers (models) ran on the final product
 | [lying-signers-hold-most-producers](../bugs/lying-signers-hold-most-producers.md) | It passed on 0b7e1f96, and had a p99 of 26 s with refusals on 6da9d6c3. No fix lies between them, so it stays open. |
 
 The stored-data tests of all releases and the upgrade tests are part of the full tests. Commit 6da9d6c3 added the data of disk format 5 and protocol version 5, which the build of 144c8ea8 wrote. No format has changed since.
+
+After the later fixes of the client, the API and the recovery, the 97 reproducers of wrong answers and of security ran again, on 30a52502. 94 passed, and the same three showed known issues.

@@ -186,3 +186,25 @@ func TestDuplicateCheckCoversTheCreditorFromBeforeTheAdmissionOfABranch(t *testi
 	require.Equal(t, client.StatusFinal, finalizeTransfer(newCheckedTransfer(apitest.CreditorBIC, "3")).Status)
 	require.Equal(t, "member-004", finalizeTransfer(newCheckedTransfer(branchBIC, "3")).Creditor)
 }
+
+func TestLaterPaymentToTheHeadOfficeStillHidesTheOneFromBeforeTheAdmission(t *testing.T) {
+	t.Parallel()
+	const branchBIC = apitest.CreditorBIC + "NYC"
+	ledger := newAdmissionLedger(t)
+	debtor := ledger.Nodes[0].Client
+	payCreditor := func(creditor string, check client.DuplicateCheck) {
+		transfer := newTransferTo(creditor)
+		transfer.DuplicateCheck = &check
+		paid := finalizeRequest(t, ledger, func() (client.Operation, error) {
+			return debtor.SubmitTransfer(t.Context(), transfer, client.Options{})
+		})
+		require.Equal(t, client.StatusFinal, paid.Status)
+	}
+	payCreditor(branchBIC, client.DuplicateCheck{Origin: "first export"})
+	admitMemberWithBIC(ledger, 4, branchBIC)
+	payCreditor(apitest.CreditorBIC, client.DuplicateCheck{Origin: "fee", AllowsEqualPayments: true})
+	repeat := newTransferTo(branchBIC)
+	repeat.DuplicateCheck = &client.DuplicateCheck{Origin: "second export"}
+	payments := must(debtor.FindEqualPayments(t.Context(), []client.TransferRequest{repeat}))
+	testtier.RequireKnownIssue(t, "later-payment-hides-former-creditor", len(payments) == 0)
+}
